@@ -16,3 +16,5 @@
 
 **Tried, and failed.** Foreseeing the wait, as the queue's length over the last pace, gave it 9 of 50: while a queue grows, that pace is the rate of arrival. It also refused 52 writes beside a slow disk, and left `storm-on-narrow-links` failing.
 Ordering writes by their deadlines was not built, since those in the way are in the log already.
+
+**Since then.** Between different users it is mended by [fair shares](../decisions/fair-shares.md). It stays open among the callers of one user.

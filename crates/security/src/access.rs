@@ -1,12 +1,13 @@
 //! Users and their rights, as `access.toml` lists them.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
-use flotilla_types::Error;
+use flotilla_types::{Error, Share, UserWeight};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, ACCESS_FILE, File, SetupError};
@@ -46,11 +47,18 @@ pub struct User {
     pub prefixes: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     token_sha256: Vec<TokenHash>,
+    #[serde(default, skip_serializing_if = "UserWeight::is_default")]
+    weight: UserWeight,
+    max_rate: Option<NonZeroU32>,
 }
 
 impl User {
     pub fn new(role: Role, prefixes: Vec<String>) -> User {
-        User { role, prefixes, token_sha256: Vec::new() }
+        User { role, prefixes, token_sha256: Vec::new(), weight: <_>::default(), max_rate: None }
+    }
+
+    fn share(&self) -> Share {
+        Share { weight: self.weight, max_rate: self.max_rate }
     }
 
     /// Only the token's hash is kept.
@@ -88,7 +96,8 @@ impl AccessFile {
             let line = 1 + file.text.bytes().take(start).filter(|&byte| byte == b'\n').count();
             file.error(format!(
                 "line {line} is not understood. Each [users.NAME] has a role (read, write or \
-                 admin), a list of prefixes, and perhaps a list of hashes called token_sha256"
+                 admin), a list of prefixes, and perhaps a list of hashes called token_sha256, a \
+                 weight from 1 to 100 and a max_rate above 0"
             ))
         })?;
         access.check().map_err(|problem| file.error(problem))?;
@@ -163,17 +172,22 @@ pub(crate) enum Credential {
 }
 
 #[derive(Default)]
-pub(crate) struct Passes(Vec<(Credential, Arc<Pass>)>);
+pub(crate) struct Passes(Vec<(Credential, Arc<Pass>)>, BTreeMap<String, Share>);
 
 impl Passes {
     pub fn find(&self, credential: &Credential) -> Option<Arc<Pass>> {
         self.0.iter().find(|(known, _)| known == credential).map(|(_, pass)| pass.clone())
     }
 
+    pub fn share_of(&self, user: &str) -> Share {
+        self.1.get(user).copied().unwrap_or_default()
+    }
+
     /// Revokes each pass that `access` changes or drops. Streams under the others carry on.
     pub fn update(&mut self, access: AccessFile) {
         let mut old = std::mem::take(&mut self.0);
-        for (name, User { role, prefixes, token_sha256 }) in access.users {
+        self.1 = access.users.iter().map(|(name, user)| (name.clone(), user.share())).collect();
+        for (name, User { role, prefixes, token_sha256, .. }) in access.users {
             let tokens = token_sha256.into_iter().map(Credential::Token);
             for credential in tokens.chain([Credential::Certificate { name: name.clone() }]) {
                 let unchanged = old.iter().position(|(known, pass)| {
@@ -219,6 +233,8 @@ mod tests {
             "role = 'admin'\nprefixes = ['a/']",
             "role = 'read'\nprefixes = ['']\ntoken_sha256 = ['flt_secret']",
             "role = 'read'\nprefixes = ['']\ntoken_sha256 = 'flt_secret'",
+            "role = 'read'\nprefixes = ['']\nweight = 0",
+            "role = 'read'\nprefixes = ['']\nmax_rate = 0",
             "flt_secret",
         ] {
             let error = load(&format!("[users.ann]\n{user}")).err().expect(user);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use flotilla_types::Error;
+use flotilla_types::{Error, Share};
 use parking_lot::{Mutex, RwLock};
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
@@ -127,6 +127,11 @@ impl Security {
         };
         let pass = pass.ok_or(Error::Unauthenticated)?;
         if pass.role >= role { Ok(Some(pass)) } else { Err(Error::Denied) }
+    }
+
+    /// A change of it revokes no pass.
+    pub fn share_of(&self, user: &str) -> Share {
+        self.passes.read().share_of(user)
     }
 
     /// The pass of a user's certificate, which every user has.

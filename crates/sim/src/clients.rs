@@ -322,14 +322,31 @@ impl Sim {
         let deadline = self.host_clocks(node).moment + attempt.timeout;
         let now = self.now();
         let (process, shard) = (self.machines[node].running(), attempt.shard);
-        let admitted = process.front_end.admit(&attempt, ticket.tag, &operation, now);
+        let request = Request { ticket, shard, deadline, operation };
+        let verdict = process.front_end.admit(&attempt, request, now);
         process.pending.insert(ticket.tag, (attempt, began));
-        if let Err(limit) = admitted {
-            self.coverage.hit(Rare::NotAdmitted);
-            let ended = self.history.tick(self.now());
-            return self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), ended);
+        match verdict {
+            Some(verdict) => self.follow_verdict(node, verdict),
+            None => self.release_requests(node),
         }
-        self.give_request(node, Request { ticket, shard, deadline, operation });
+    }
+
+    /// Gives the host what no longer has to wait at its turnstile.
+    pub(crate) fn release_requests(&mut self, node: NodeId) {
+        let now = self.now();
+        let released = self.machines[node].running().front_end.release(now);
+        released.into_iter().for_each(|verdict| self.follow_verdict(node, verdict));
+    }
+
+    fn follow_verdict(&mut self, node: NodeId, verdict: crate::admission::Verdict) {
+        match verdict {
+            Ok(request) => self.give_request(node, request),
+            Err((ticket, limit)) => {
+                self.coverage.hit(Rare::NotAdmitted);
+                let ended = self.history.tick(self.now());
+                self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), ended);
+            }
+        }
     }
 
     /// Records a host's reply, and sends it on.

@@ -190,6 +190,7 @@ impl Sim {
         }
         let process = self.machines[node].running();
         process.front_end.ledger.count_retries(process.host.retries_found());
+        self.release_requests(node);
     }
 
     fn count(&mut self, node: NodeId) {
@@ -235,7 +236,9 @@ impl Sim {
             return self.end(node, Ending::Exit);
         }
         process.front_end.adapt(HOUSEKEEPING_INTERVAL, self.shape.cpu_share, process.host.map());
-        if (now - process.started).subsec_millis() < 100 {
+        let age = now - process.started;
+        self.release_requests(node);
+        if age.subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share, host_share: 0.0 });
             if let Some(bytes) = self.shape.spare_bytes {
                 self.give(node, Input::SpareMemory(bytes));

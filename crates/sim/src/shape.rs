@@ -33,6 +33,8 @@ pub struct Shape {
     pub filters: bool,
     /// The least limit on the requests in flight at a node, and the limit on their bytes.
     pub admission_limits: Load,
+    /// Clients are dealt out to this many users. With 0, they call as on a node that is not secured.
+    pub users: u64,
 
     pub network: Quality,
     /// A pipe that is stuck drops the frames beyond this many.
@@ -92,6 +94,7 @@ impl Shape {
             strict_rejoin: false,
             stamp_file: false,
             filters: false,
+            users: 0,
             admission_limits: AMPLE_ROOM,
             network: Quality { live_delay: ms(1), bulk_delay: ms(5), loss: 0.0 },
             pipe_frames: 64,
@@ -206,6 +209,7 @@ impl Shape {
             strict_rejoin: dice.chance(0.1),
             stamp_file: dice.chance(0.3),
             filters: dice.chance(0.5),
+            users: if shards.is_multiple_of(3) { 2 } else { 0 },
             admission_limits: AMPLE_ROOM,
             network: Quality {
                 live_delay: dice.span(us(100), ms(20)),

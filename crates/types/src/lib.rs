@@ -15,6 +15,7 @@ pub mod prefetch;
 mod read;
 mod refusal;
 pub mod settings;
+mod share;
 mod slice;
 pub mod stream_keys;
 mod subscription;
@@ -37,6 +38,7 @@ pub use read::{
     common_prefixes, prefix_end,
 };
 pub use refusal::Limit;
+pub use share::{BadUserWeight, Share, UserWeight};
 pub use slice::Slice;
 pub use subscription::{Cursor, Event, Start, Subscription, Target};
 pub use time::{Moment, Now, ShardTime, WallTime, lifetime_ms};

@@ -39,12 +39,14 @@ limits! {
     Exports = "exports": "too many exports are running",
     Directory = "directory": "too many changes wait for the directory",
     Client = "client": "this client has too many calls waiting",
+    Quota = "quota": "this user makes more calls in a second than its ceiling allows",
 }
 
 impl Limit {
     /// Whether the node is likely to refuse a write to any other shard too.
     pub fn is_node_wide(self) -> bool {
-        matches!(self, Limit::Unknown | Limit::Requests | Limit::Connections | Limit::Storage)
+        use Limit::*;
+        matches!(self, Unknown | Requests | Connections | Storage | Quota)
     }
 }
 

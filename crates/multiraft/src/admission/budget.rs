@@ -2,6 +2,7 @@
 //!
 //! A *share* of a budget may hold only a multiple of what the whole still has free (Choudhury and
 //! Hahne's dynamic threshold). So busy shares level out, and always leave room for a quiet one.
+//! That fails while a cut of its capacity leaves the whole overdrawn, so a share may also be *assured* of some requests.
 //!
 //! Any thread may use a budget. Threads that take room in the same instant do not see each other,
 //! so each can overshoot by what it takes.
@@ -82,7 +83,7 @@ pub struct Budget {
 
 enum Bound {
     Capacity { requests: AtomicUsize, bytes: usize },
-    Share { whole: Arc<Budget>, held_per_free: usize },
+    Share { whole: Arc<Budget>, held_per_free: usize, assured: AtomicUsize },
 }
 
 impl Budget {
@@ -92,7 +93,10 @@ impl Budget {
 
     /// What the share takes is taken from this budget too.
     pub fn share(self: &Arc<Self>, held_per_free: usize) -> Arc<Budget> {
-        Budget::with(self.limit, Bound::Share { whole: self.clone(), held_per_free })
+        Budget::with(
+            self.limit,
+            Bound::Share { whole: self.clone(), held_per_free, assured: 0.into() },
+        )
     }
 
     fn with(limit: Limit, bound: Bound) -> Arc<Budget> {
@@ -140,19 +144,29 @@ impl Budget {
         requests.store(capacity, Relaxed);
     }
 
+    /// Lets a share hold one part in `parts` of the requests that its whole allows now, however full that is.
+    pub(super) fn assure(&self, parts: Option<usize>) {
+        let Bound::Share { whole, assured, .. } = &self.bound else { panic!("it is no share") };
+        let Bound::Capacity { requests, .. } = &whole.bound else { panic!("a share has none") };
+        assured.store(parts.map_or(0, |parts| requests.load(Relaxed) / parts), Relaxed);
+    }
+
     /// How far it is below its bound, and how much that falls for each unit that it takes: a
     /// share's bound comes down as the share fills the whole.
     fn slack(&self) -> (Load, usize) {
-        let (bound, fall) = match &self.bound {
+        let used = self.used();
+        match &self.bound {
             Bound::Capacity { requests, bytes } => {
-                (Load { requests: requests.load(Relaxed), bytes: *bytes }, 0)
+                (Load { requests: requests.load(Relaxed), bytes: *bytes }.beyond(used), 1)
             }
-            Bound::Share { whole, held_per_free: times } => {
+            Bound::Share { whole, held_per_free: times, assured } => {
                 let (Load { requests, bytes }, fall) = whole.slack();
-                (Load { requests: times * requests, bytes: times * bytes }, times * fall)
+                let slack = Load { requests: times * requests, bytes: times * bytes }.beyond(used);
+                let fall = times * fall + 1;
+                let assured = assured.load(Relaxed).saturating_sub(used.requests) * fall;
+                (Load { requests: slack.requests.max(assured), ..slack }, fall)
             }
-        };
-        (bound.beyond(self.used()), fall + 1)
+        }
     }
 
     pub(super) fn change(&self, from: Load, to: Load) {

@@ -11,6 +11,9 @@
 //!
 //! A write must also be likely to [finish in time](wait_limit).
 //!
+//! On a secured node a connection's share is of [its user's](users), and while several users call, each one's
+//! requests queue apart at a [`Turnstile`].
+//!
 //! The front end admits whole messages through a connection's [`Account`], on any thread. Each worker's
 //! driver then follows its requests in a [`Ledger`]. Nothing here reads a clock, so the simulator
 //! runs it too.
@@ -21,6 +24,8 @@ mod ledger;
 mod node_limits;
 mod queue_limit;
 mod taken_ids;
+mod turnstile;
+mod users;
 mod wait_limit;
 
 use std::collections::BTreeMap;
@@ -29,13 +34,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use flotilla_types::prefetch::{Reach, prefetch_shared};
-use flotilla_types::{Error, Limit, NodeId, RequestId};
+use flotilla_types::{Error, Limit, NodeId, RequestId, Share};
 
 pub use self::budget::{Budget, Load, Permit};
 pub use self::ledger::{Charge, Ledger};
 use self::node_limits::NodeLimits;
 use self::queue_limit::QueueLimit;
 use self::taken_ids::TakenIds;
+use self::turnstile::Stub;
+pub use self::turnstile::{Batch, Outlook, Turnstile};
+use self::users::{User, Users};
 use self::wait_limit::WaitLimit;
 use crate::{Operation, Reply};
 
@@ -45,10 +53,14 @@ pub const OVERHEAD_BYTES: usize = 128;
 pub const LARGE_READ_BYTES: usize = 64 << 10;
 /// Lets an idle node take a sudden load.
 pub const LEAST_REQUEST_LIMIT: usize = 4096;
-/// A connection alone gets four fifths of each budget.
+/// A user or a connection alone gets four fifths of what it has a share of.
 const HELD_PER_FREE: usize = 4;
 /// Of the limit on requests' bytes. It lets a node forward about half the calls that it has room for.
 const BYTES_PER_FORWARD: usize = 6 << 10;
+/// The share of its time in turns from which a loop counts as busy, for a turnstile.
+const BUSY_LOOP: f64 = 0.45;
+/// See [`Admission::with_shared_wait`].
+pub const USUAL_SHARED_WAIT: Duration = Duration::from_millis(12);
 /// A timeout is near the wait limit if waits this many times longer would turn that on for it.
 const NEAR_WAIT_LIMIT: u32 = 32;
 
@@ -97,6 +109,11 @@ pub struct Admission {
     /// See [`Account::front_share`].
     front_percent: AtomicUsize,
     taken_ids: TakenIds,
+    users: Mutex<Users>,
+    /// Several users have lately made calls.
+    is_shared: AtomicBool,
+    is_backlogged: AtomicBool,
+    shared_wait: Duration,
     /// How each limit on requests begins.
     first_limit: QueueLimit,
     least_requests: usize,
@@ -123,9 +140,18 @@ impl Admission {
             wait_limit: WaitLimit::default(),
             front_percent: AtomicUsize::new(0),
             taken_ids: TakenIds::default(),
+            users: Mutex::default(),
+            is_shared: AtomicBool::new(false),
+            is_backlogged: AtomicBool::new(false),
+            shared_wait: USUAL_SHARED_WAIT,
             first_limit,
             least_requests,
         }
+    }
+
+    /// While several users call, their requests are let into the host only as fast as they leave it within this.
+    pub fn with_shared_wait(self, shared_wait: Duration) -> Admission {
+        Admission { shared_wait, ..self }
     }
 
     /// What is charged to the node itself.
@@ -148,15 +174,62 @@ impl Admission {
 
     /// The requests that a new write would queue behind. A unary write may be in both counts.
     fn queue_length(&self) -> usize {
-        let all = self.requests.used().requests.max(self.unary_writes.used().requests);
+        self.queue_in(&self.requests, &self.unary_writes)
+    }
+
+    fn queue_in(&self, requests: &Budget, unary_writes: &Budget) -> usize {
+        let all = requests.used().requests.max(unary_writes.used().requests);
         all.saturating_sub(self.joined_retries.load(Relaxed))
     }
 
+    /// Call it about ten times a second. While the node `is_backlogged`, its storage makes writers queue.
+    pub fn tend_users(&self, elapsed: Duration, is_backlogged: bool) {
+        let present = self.users.lock().expect("nothing panics under it").tend(elapsed);
+        self.is_shared.store(present > 1, Relaxed);
+        self.is_backlogged.store(is_backlogged, Relaxed);
+    }
+
+    /// Gives each user that has an account its present weight and ceiling.
+    pub fn revise_users(&self, share_of: impl Fn(&str) -> Share) {
+        self.users.lock().expect("nothing panics under it").revise(share_of);
+    }
+
+    #[inline]
+    fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed)
+    }
+
+    /// For the turnstiles. The busiest loop has lately spent `host_share` of its time in turns.
+    pub fn outlook(&self, host_share: f64) -> Outlook {
+        Outlook {
+            is_shared: self.is_shared(),
+            is_busy: host_share >= BUSY_LOOP || self.is_backlogged.load(Relaxed),
+            least_target: self.shared_wait,
+            bytes_in_flight: self.in_flight().bytes,
+            usual_wait: self.wait_limit.usual_wait(),
+        }
+    }
+
+    /// For a connection whose calls are no user's.
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        self.account_within(None)
+    }
+
+    /// For one user's calls on one connection.
+    pub fn open_account_of(self: &Arc<Self>, user: &str, share: Share) -> Arc<Account> {
+        let user =
+            self.users.lock().expect("nothing panics under it").get_or_add(user, share, self);
+        self.account_within(Some(user))
+    }
+
+    fn account_within(self: &Arc<Self>, user: Option<Arc<User>>) -> Arc<Account> {
+        let (requests, reads) =
+            user.as_ref().map_or((&self.requests, &self.reads), |it| (&it.requests, &it.reads));
         Arc::new(Account {
-            requests: self.requests.share(HELD_PER_FREE),
-            reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
+            requests: requests.share(HELD_PER_FREE),
+            reads: reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
             node: self.clone(),
+            user,
             forwards_by_leader: Mutex::default(),
             answer_bytes: Default::default(),
             large_streak: AtomicUsize::new(0),
@@ -170,6 +243,7 @@ pub struct Account {
     requests: Arc<Budget>,
     reads: [Arc<Budget>; 2],
     node: Arc<Admission>,
+    user: Option<Arc<User>>,
     /// Shares of the leaders' shares. Were it the other way round, what a connection has waiting for a
     /// silent leader would count against its calls to sound ones.
     forwards_by_leader: SharesByLeader,
@@ -192,11 +266,40 @@ impl Account {
     }
 
     pub fn room(&self) -> Load {
-        self.requests.room()
+        let room = self.requests.room();
+        Load { requests: room.requests.min(self.calls_left()), ..room }
+    }
+
+    /// For calls that are refused for want of [room](Self::room). Returns the limit that sets that.
+    pub fn refuse_calls(&self) -> Limit {
+        self.user.as_deref().inspect(|user| user.note_call());
+        if self.calls_left() < self.requests.room().requests {
+            Limit::Quota
+        } else {
+            Limit::Requests
+        }
+    }
+
+    fn calls_left(&self) -> usize {
+        self.user.as_deref().map_or(usize::MAX, User::calls_left)
     }
 
     pub fn check(&self, load: Load) -> Result<(), Limit> {
         self.requests.check(load)
+    }
+
+    #[inline]
+    fn take(&self, load: Load) -> Result<(), Limit> {
+        let Some(user) = &self.user else { return self.requests.take(load) };
+        user.note_call();
+        user.check_ceiling(load.requests)?;
+        self.requests.take(load).map(|()| user.count_calls(load.requests))
+    }
+
+    /// Its user, if that one's requests queue apart from the others'.
+    #[inline]
+    fn user_apart(&self) -> Option<&User> {
+        self.user.as_deref().filter(|_| self.node.is_shared())
     }
 
     /// Whether [`Self::room_for_writes`] may set a limit, for some timeout.
@@ -217,7 +320,8 @@ impl Account {
             self.is_impatient.store(true, Relaxed);
         }
         let room_while_quiet = wait_limit::LEAST.saturating_sub(self.requests.used().requests);
-        if room_while_quiet > 0 {
+        // Other users need not be hurried for a caller who does not wait behind them.
+        if room_while_quiet > 0 && (own_room == 0 || self.user_apart().is_none()) {
             limit.note_quiet_caller(timeout);
         }
         let shared_room = limit.shared_patience().map_or(usize::MAX, |it| self.room_within(it));
@@ -226,7 +330,7 @@ impl Account {
 
     fn room_within(&self, timeout: Duration) -> usize {
         let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
-        let bound = HELD_PER_FREE * most.saturating_sub(self.node.queue_length());
+        let bound = HELD_PER_FREE * most.saturating_sub(self.queue_length());
         bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)
     }
 
@@ -236,8 +340,12 @@ impl Account {
     }
 
     /// The requests that a write now has ahead of it.
+    #[inline]
     pub fn queue_length(&self) -> usize {
-        self.node.queue_length()
+        match self.user_apart() {
+            Some(user) => self.node.queue_in(&user.requests, &user.unary_writes),
+            None => self.node.queue_length(),
+        }
     }
 
     /// A unary write that its leader has answered. It counts as queue, so it must set the pace too. Or a
@@ -247,6 +355,7 @@ impl Account {
     }
 
     pub fn on_refused_writes(&self) {
+        self.user.as_deref().inspect(|user| user.note_call());
         self.node.wait_limit.on_refusal();
     }
 
@@ -258,16 +367,17 @@ impl Account {
 
     /// For a unary write of which only the headers have come. It must still be [admitted](Self::admit).
     pub fn count_unary_write(&self) -> Permit {
-        let mut permit = self.node.unary_writes.permit();
+        let count = self.user.as_ref().map_or(&self.node.unary_writes, |it| &it.unary_writes);
+        let mut permit = count.permit();
         permit.resize(Load::requests(1));
         permit
     }
 
     /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
     pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
-        self.requests.take(load)?;
-        let (account, ahead) = (Some(self.clone()), self.node.queue_length());
-        Ok(Admitted { account, taken: load, held: Load::default(), ahead })
+        self.take(load)?;
+        let (account, ahead) = (Some(self.clone()), self.queue_length());
+        Ok(Admitted { account, taken: load, held: Load::default(), ahead, stub: None })
     }
 
     /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
@@ -275,7 +385,11 @@ impl Account {
     pub fn forward(&self, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Limit> {
         let Admission { by_leader, forwards, requests, .. } = &*self.node;
         let of_node = || share_for(leader, by_leader, || [forwards.clone(), requests.clone()]);
-        let [calls, memory] = share_for(leader, &self.forwards_by_leader, of_node);
+        let of_user = || match &self.user {
+            Some(user) => share_for(leader, &user.forwards_by_leader, of_node),
+            None => of_node(),
+        };
+        let [calls, memory] = share_for(leader, &self.forwards_by_leader, of_user);
         Ok([calls.acquire(Load::requests(1))?, memory.acquire(Load::bytes(bytes))?])
     }
 }
@@ -297,8 +411,10 @@ pub struct Admitted {
     taken: Load,
     /// By those of the requests that are charged to the node now.
     held: Load,
-    /// The node's queue when they joined it, themselves included.
+    /// Their queue when they joined it, themselves included.
     ahead: usize,
+    /// If they have passed a turnstile.
+    stub: Option<Stub>,
 }
 
 impl Admitted {
@@ -307,10 +423,19 @@ impl Admitted {
         self.account.iter().for_each(|account| account.prefetch(reach));
     }
 
+    /// The room that they have taken.
+    pub fn load(&self) -> Load {
+        self.taken
+    }
+
+    fn user(&self) -> Option<&User> {
+        self.account.as_ref()?.user.as_deref()
+    }
+
     /// Admits more.
     pub fn add(&mut self, load: Load) -> Result<(), Limit> {
         let Some(account) = &self.account else { return Ok(()) };
-        account.requests.take(load)?;
+        account.take(load)?;
         self.taken += load;
         self.ahead += load.requests;
         Ok(())
@@ -326,7 +451,8 @@ impl Admitted {
     pub fn split_off(&mut self, load: Load) -> Admitted {
         let taken = load.beyond(load.beyond(self.taken.beyond(self.held)));
         self.taken -= taken;
-        Admitted { account: self.account.clone(), taken, held: Load::default(), ahead: self.ahead }
+        let (account, ahead) = (self.account.clone(), self.ahead);
+        Admitted { account, taken, held: Load::default(), ahead, stub: None }
     }
 
     /// Whether some of the requests are no longer charged to the node, or never were.

@@ -46,6 +46,8 @@ pub struct WaitLimit {
     on_below_micros: AtomicU64,
     pace: Mutex<Pace>,
     has_refused: AtomicBool,
+    /// The median of the last interval, or 0 if no write ended in it.
+    usual_micros: AtomicU64,
     /// The others' patience, or 0 if the host is not busy.
     shared_micros: AtomicU64,
     /// The shortest timeout of a quiet connection for which the rule was on in this interval.
@@ -92,6 +94,10 @@ impl WaitLimit {
             let mut shortest = self.quiet_timeout.lock().expect("nothing panics under it");
             *shortest = Some(shortest.map_or(timeout, |it| it.min(timeout)));
         }
+    }
+
+    pub fn usual_wait(&self) -> Duration {
+        Duration::from_micros(self.usual_micros.load(Relaxed))
     }
 
     pub fn on_refusal(&self) {
@@ -158,6 +164,7 @@ impl Waits {
         }
         // If all that is in flight is stuck, one more finds out whether the rest would be.
         self.pace.least = if has_samples { LEAST } else { LEAST.max(in_flight + 1) };
+        let mut usual_wait = Duration::ZERO;
         if has_samples {
             let ahead = self.median(|ahead, _| ahead as f64);
             let wait = Duration::from_secs_f64(self.median(|_, wait_s| wait_s));
@@ -174,7 +181,9 @@ impl Waits {
                 self.queued = self.queued.max(wait);
             }
             self.samples.clear();
+            usual_wait = wait;
         }
+        limit.usual_micros.store(usual_wait.as_micros() as u64, Relaxed);
         *limit.pace.lock().expect("nothing panics under it") = self.pace;
         let on_below = self.queued.div_f64(self.pace.share_of_timeout);
         limit.on_below_micros.store(on_below.as_micros() as u64, Relaxed);

@@ -73,6 +73,11 @@ impl Pressure {
         self.checkpoints.max(self.compaction)
     }
 
+    /// Whether those parts make writers queue.
+    pub fn is_backlogged(self) -> bool {
+        self.backlog() > THROTTLED
+    }
+
     /// For the [scheduler](flotilla_disk::IoScheduler). Checkpoints are seconds from their stop where
     /// compaction is minutes from its, so they come first.
     pub fn urgencies(self) -> [(IoClass, f64); 3] {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Instant;
 
-use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
+use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES, Turnstile};
 use flotilla_multiraft::{Reply, Request, Ticket};
 use flotilla_types::prefetch::{Reach, prefetch_counts};
 use flotilla_types::{Error, Limit, Moment, ShardId};
@@ -20,6 +20,8 @@ use super::mailbox::Mailbox;
 use super::submission::{Call, Part, Refusal, Requester, Submission};
 use super::subscribers::Subscribers;
 use super::tray::Post;
+use super::turnstile::Piece;
+use crate::os::clock;
 use crate::server::limits::refusals::{self, refuse};
 
 /// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
@@ -58,6 +60,7 @@ impl Reader {
 
 pub struct Callers {
     pub ledger: Ledger,
+    pub turnstile: Turnstile<Piece>,
     pub subscribers: Subscribers,
     /// Since the last `deliver`.
     dropped: u64,
@@ -82,6 +85,7 @@ impl Callers {
     pub fn new(ledger: Ledger) -> Callers {
         Callers {
             ledger,
+            turnstile: Turnstile::default(),
             subscribers: Subscribers::default(),
             dropped: 0,
             entries: HashMap::default(),
@@ -209,6 +213,7 @@ impl Callers {
         let moved = self.ledger.look_up(&mut entry.admitted, charge_of(*ticket));
         let outcome = moved.and_then(|charge| {
             entry.admitted.settle();
+            self.turnstile.on_left(&mut entry.admitted, 1, clock::moment);
             *ticket = ticket_for(number, charge, ticket.tag);
             // Refusing it once it has been read would cost as much as answering it.
             let is_wasted = charge.is_large_read()
@@ -273,6 +278,7 @@ impl Callers {
             if std::mem::take(has_waited) {
                 self.ledger.record_wait(admitted, now - *submitted);
             }
+            self.turnstile.on_left(admitted, replies.len(), clock::moment);
             admitted.settle();
             let replies = std::mem::take(replies);
             to_wake.extend(mailbox.upgrade().and_then(|it| it.deliver(replies, &mut post)));

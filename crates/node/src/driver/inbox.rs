@@ -7,12 +7,14 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use flotilla_multiraft::{Reply, Ticket, Worker};
+use flotilla_types::Moment;
 use parking_lot::{Condvar, Mutex};
 
 use super::bell::Ring;
 use super::hub::Hub;
 use super::submission::Submission;
 use super::subscribers::Wishes;
+use crate::os::clock;
 
 /// Over all of a node's workers.
 const ANSWER_BYTES: usize = 4 << 20;
@@ -36,6 +38,8 @@ struct Contents {
     /// With the time at which each was submitted.
     submissions: VecDeque<(Submission, Instant)>,
     wishes: VecDeque<Wishes>,
+    /// When the worker's turnstile may have requests for it.
+    turnstile_due_at: Option<Moment>,
 }
 
 impl Inbox {
@@ -46,12 +50,18 @@ impl Inbox {
 
     /// How pressing its contents are. `None` if it has none.
     pub fn urgency(&self) -> Option<Ring> {
-        let Contents { questions, answers, answer_bytes, submissions, wishes } =
+        let Contents { questions, answers, answer_bytes, submissions, wishes, turnstile_due_at } =
             &*self.contents.lock();
         if !questions.is_empty() || *answer_bytes > self.most_answer_bytes / 16 {
             return Some(Ring::Work);
         }
-        (answers.len() + submissions.len() + wishes.len() > 0).then_some(Ring::Requests)
+        let is_due = || turnstile_due_at.is_some_and(|at| at <= clock::moment());
+        (answers.len() + submissions.len() + wishes.len() > 0 || is_due()).then_some(Ring::Requests)
+    }
+
+    /// It rings no bell. A loop looks at its inboxes after each turn, and takes several turns a second.
+    pub fn set_turnstile_due_at(&self, due_at: Option<Moment>) {
+        self.contents.lock().turnstile_due_at = due_at;
     }
 
     pub fn ask(&self, question: Question) {

@@ -26,6 +26,7 @@ mod submission;
 mod subscribers;
 mod sync_ration;
 mod tray;
+mod turnstile;
 mod upkeep;
 mod wal_writer;
 

@@ -7,6 +7,7 @@ use flotilla_multiraft::{Output, Worker};
 use flotilla_types::Moment;
 
 use super::callers::{self, Callers};
+use super::turnstile::{self, Piece};
 use super::{Driver, UPKEEP_INTERVAL};
 use crate::os::clock;
 
@@ -38,7 +39,9 @@ impl Station {
         let elapsed = now - self.adapted_at;
         if elapsed >= UPKEEP_INTERVAL {
             let map = driver.hub.lock().supervisor.map().cloned();
-            self.callers.ledger.adapt(elapsed, driver.metrics.busiest_loop.get(), map.as_ref());
+            let host_share = driver.metrics.busiest_loop.get();
+            self.callers.ledger.adapt(elapsed, host_share, map.as_ref());
+            self.callers.turnstile.adapt(driver.admission.outlook(host_share));
             self.adapted_at = now;
         }
     }
@@ -53,13 +56,25 @@ impl Station {
             wished +=
                 callers.subscribers.enter(wishes, |stream, wish| worker.wish(now, stream, wish));
         }
+        let mut enter = |callers: &mut Callers, submission, submitted| {
+            callers.enter(submission, submitted, now, |request| {
+                driver.handle.sampler.on_request(&request);
+                worker.request(now, request)
+            })
+        };
         while cost < TURN_COST / sharers
             && let Some((submission, submitted)) = inbox.take_submission()
         {
-            cost += callers.enter(submission, submitted, now, |request| {
-                driver.handle.sampler.on_request(&request);
-                worker.request(now, request)
-            });
+            let passed = match callers.turnstile.is_on() {
+                true => turnstile::sift(&mut callers.turnstile, submission, submitted, now),
+                false => Some(submission),
+            };
+            cost += passed.map_or(0, |it| enter(callers, it, submitted));
+        }
+        if callers.turnstile.is_on() {
+            let mut released = Vec::new();
+            callers.turnstile.release(now, |piece| released.push(piece));
+            released.into_iter().for_each(|Piece(it, submitted)| _ = enter(callers, it, submitted));
         }
     }
 
@@ -98,6 +113,9 @@ impl Station {
         let has_replies = callers.are_owed();
         if has_replies {
             callers.deliver(handle);
+        }
+        if callers.turnstile.is_on() {
+            handle.inbox(worker.number()).set_turnstile_due_at(callers.turnstile.due_at());
         }
         has_news || has_replies
     }

@@ -63,6 +63,7 @@ impl Upkeep {
         for (class, urgency) in status.condition.urgencies() {
             driver.pools.scheduler.set_urgency(class, urgency);
         }
+        driver.admission.tend_users(elapsed, status.condition.pressure.is_backlogged());
         if let Some(turns) = self.disk.sync_turns() {
             turns.set_need(status.condition.is_needed, status.condition.lost_peers);
             turns.set_backlogged(status.condition.pressure.backlog() >= 1.0);

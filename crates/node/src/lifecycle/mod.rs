@@ -212,11 +212,9 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     };
     let local = Local(host.clone(), storage);
     let control = Control::open(settings, data_dir.custody.clone(), disk, local.clone())?;
+    let room = Load { requests: LEAST_REQUEST_LIMIT, bytes: config.request_bytes() };
     let node = Arc::new(Node {
-        admission: Arc::new(Admission::new(Load {
-            requests: LEAST_REQUEST_LIMIT,
-            bytes: config.request_bytes(),
-        })),
+        admission: Arc::new(Admission::new(room).with_shared_wait(config.shared_wait)),
         connections: Arc::new(ConnectionBudget::new(config.connection_bytes())),
         handshakes: Arc::default(),
         membership: control.membership(),
@@ -288,6 +286,9 @@ impl Node {
             let front = front.clone();
             async move { front.watch_name().await }
         });
+        if let Some(security) = &security {
+            tokio::spawn(auth::keep_shares_current(security.clone(), self.admission.clone()));
+        }
         let clients = TaskTracker::new();
         let listener = Listener {
             front: front.clone(),

@@ -15,9 +15,10 @@ use axum::Router;
 use axum::http::{Request, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use flotilla_multiraft::admission::Admission;
 pub use flotilla_proto::metadata::RELAYED_FOR;
 use flotilla_security::{Need, Pass, Peer, Port, Role, Security, SetupError, Stream, expiry};
-use flotilla_types::Error;
+use flotilla_types::{Error, Share};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -53,6 +54,14 @@ async fn keep_reloading(security: Arc<Security>, mut hang_up: Signal) {
         let Ok(outcomes) = tokio::task::spawn_blocking(reload).await else { return };
         report("certificates", outcomes.0, &mut certificates);
         report("users", outcomes.1, &mut users);
+    }
+}
+
+/// Gives the users' accounts any new weights and ceilings.
+pub async fn keep_shares_current(security: Arc<Security>, admission: Arc<Admission>) {
+    loop {
+        sleep(RELOAD_EVERY).await;
+        admission.revise_users(|user| security.share_of(user));
     }
 }
 
@@ -135,6 +144,10 @@ impl Caller {
 
     pub fn is_node(&self) -> bool {
         self.peer == Peer::Node
+    }
+
+    pub fn share_of(&self, user: &Pass) -> Share {
+        self.security.share_of(&user.user)
     }
 
     /// Whose room a call takes, if not its caller's. It lends the call no rights.

@@ -167,6 +167,7 @@ impl Client {
 
     fn remember(&mut self, signature: Option<&[u8]>, terms: Terms) -> Arc<Terms> {
         let terms = Arc::new(terms);
+        self.screen.note_account(&terms.context.account);
         // Each call of a user with no data must be counted, and charged as a stranger's.
         let has_data = terms.context.pass.as_ref().is_none_or(|it| it.covers_data(Role::Read));
         if has_data && let Some(signature) = signature {

@@ -51,9 +51,10 @@ pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
     pub slot: Arc<ConnectionSlot>,
     pub admission: Arc<Admission>,
+    /// For the calls that are no user's.
     pub account: Arc<Account>,
-    /// For each user that another node calls for, as if it had a connection of its own.
-    pub relayed_accounts: ByPass<Arc<Account>>,
+    /// For each user who calls on it, or whom another node calls for, as if it had a connection of its own.
+    pub users_accounts: ByPass<Arc<Account>>,
     pub buffers: ConnectionBuffers,
     /// A share apart, so that followers that are not read leave room for the connection's other calls.
     pub follow_buffers: ConnectionBuffers,
@@ -192,7 +193,7 @@ impl Connection {
         let sheddable = Sheddable::of(path, pass.as_deref());
         let admitted =
             is_grpc.map_err(Refusal::Http).and(is_for_us).and(admitted.map_err(Refusal::Grpc));
-        let origin = Origin { account: self.account_of(user.as_ref()), buffers, pass, payer };
+        let origin = Origin { account: self.account_of(payer.as_ref()), buffers, pass, payer };
         Checked { origin, sheddable, permit: admitted.map(|(_, permit)| permit) }
     }
 
@@ -218,9 +219,8 @@ impl Connection {
         user: &[u8],
         pass: &Option<Arc<Pass>>,
     ) -> (Arc<Account>, Buffers, Option<Arc<Pass>>) {
-        let user = self.user_named(user);
-        let (account, payer) = (self.account_of(user.as_ref()), user.or(pass.clone()));
-        (account, self.buffers.of(payer.as_ref()), payer)
+        let payer = self.user_named(user).or(pass.clone());
+        (self.account_of(payer.as_ref()), self.buffers.of(payer.as_ref()), payer)
     }
 
     pub fn may_be_node(&self) -> bool {
@@ -267,9 +267,12 @@ impl Connection {
         self.front.answer(method, context, body).map(methods::respond).right_future()
     }
 
-    fn account_of(&self, user: Option<&Arc<Pass>>) -> Arc<Account> {
-        match user {
-            Some(user) => self.relayed_accounts.get_or_make(user, || self.admission.open_account()),
+    /// A monitor, which has no data, must not make the node count as shared.
+    fn account_of(&self, payer: Option<&Arc<Pass>>) -> Arc<Account> {
+        match payer.filter(|it| it.covers_data(Role::Read)).zip(self.caller.as_ref()) {
+            Some((payer, caller)) => self.users_accounts.get_or_make(payer, || {
+                self.admission.open_account_of(&payer.user, caller.share_of(payer))
+            }),
             None => self.account.clone(),
         }
     }

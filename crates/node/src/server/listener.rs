@@ -177,7 +177,7 @@ impl Listener {
                     slot: slot.clone(),
                     admission: self.admission.clone(),
                     account: self.admission.open_account(),
-                    relayed_accounts: Default::default(),
+                    users_accounts: Default::default(),
                     buffers: ConnectionBuffers::new(self.buffers.clone()),
                     follow_buffers: ConnectionBuffers::new(self.buffers.clone()),
                     addresses,

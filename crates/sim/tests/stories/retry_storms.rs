@@ -212,10 +212,16 @@ fn a_storm_on_narrow_links_gets_at_least_what_was_served_before_it() {
 }
 
 /// Offers two and a half times the capacity for 8 s, with timeouts of 10 s. Also returns the few writes
-/// that another caller sent meanwhile, with timeouts of 100 ms.
-fn flood_patiently() -> (Sim, Vec<WriteNo>) {
+/// that another caller sent meanwhile, with timeouts of 100 ms. The two are of so many users.
+/// A second user has called each node before the flood.
+fn flood_patiently(users: u64) -> (Sim, Vec<WriteNo>) {
     let (shape, apply_time) = (Shape::plain(3, SHARDS), secs(1) / CAPACITY_PER_S as u32);
-    let mut sim = Sim::new(Seed(0), Shape { apply_time, ..shape.with_checkpoints_of(16 << 20) });
+    let shape = Shape { apply_time, users, ..shape.with_checkpoints_of(16 << 20) };
+    let mut sim = Sim::new(Seed(0), shape);
+    for shard in (0..SHARDS).map(ShardId).filter(|_| users > 1) {
+        let (write, leader) = (append_of(&mut sim, shard), sim.leader(shard).unwrap());
+        sim.send_as(CLIENT + 1, leader, write);
+    }
     let mut hasty = Vec::new();
     for step in 0..8000 {
         let (shard, is_hasty) = (ShardId(step % SHARDS), step >= 3000 && step % 101 == 0);
@@ -231,13 +237,23 @@ fn flood_patiently() -> (Sim, Vec<WriteNo>) {
 
 #[test]
 fn writes_are_taken_as_soon_as_a_flood_with_long_timeouts_ends() {
-    flood_patiently().0.finish();
+    flood_patiently(0).0.finish();
+    flood_patiently(2).0.finish();
 }
 
 #[test]
 #[known_issue("patient-callers-win", fails_with = "it was shut out")]
 fn a_quiet_caller_with_short_timeouts_is_served_beside_a_flood_with_long_ones() {
-    let (mut sim, hasty) = flood_patiently();
+    assert_hasty_caller_is_served(0);
+}
+
+#[test]
+fn a_quiet_user_with_short_timeouts_is_served_beside_another_users_flood_with_long_ones() {
+    assert_hasty_caller_is_served(2);
+}
+
+fn assert_hasty_caller_is_served(users: u64) {
+    let (mut sim, hasty) = flood_patiently(users);
     let served = sim.take_timely().iter().filter(|write| hasty.contains(write)).count();
     // The story above times the backlog that the flood leaves.
     sim.run_for(secs(7));

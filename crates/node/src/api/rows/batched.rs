@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
 use flotilla_proto::{PlainMessage, v1};
 use flotilla_types::prefetch::prefetch_counts;
-use flotilla_types::{Error, Limit, Moment, TokenMap};
+use flotilla_types::{Error, Moment, TokenMap};
 use tonic::Status;
 
 use super::admission::{self, CALLS_PER_MESSAGE, timeout_of};
@@ -50,10 +50,11 @@ impl Calls for Batched {
             self.pings += usize::from(self.take_calls(message, context, round)? == 0);
             return Ok(());
         };
+        let limit = context.account.refuse_calls();
         // First, since a message that is malformed gets no replies.
         self.take_calls(Message::InPlace(&shed.kept), context, round)?;
-        refusals::count(Limit::Requests, shed.refused_tags.len());
-        let refusal = Error::Overloaded(Limit::Requests);
+        refusals::count(limit, shed.refused_tags.len());
+        let refusal = Error::Overloaded(limit);
         self.refusals.waiting.push_all(shed.refused_tags.into_iter(), refusal);
         Ok(())
     }

@@ -23,7 +23,10 @@ const PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Screen {
     slot: Arc<ConnectionSlot>,
+    /// That of its unary calls, once it has made one.
     account: Arc<Account>,
+    /// How many different ones those have had, roughly. Unread, several users' calls cannot be told apart.
+    accounts: usize,
     unread: Permit,
     examined: usize,
     period_ends: Instant,
@@ -36,6 +39,7 @@ impl Screen {
         Screen {
             slot,
             account,
+            accounts: 0,
             unread,
             examined: 0,
             flood: Flood::default(),
@@ -49,6 +53,12 @@ impl Screen {
         self.account.prefetch(reach);
     }
 
+    pub fn note_account(&mut self, account: &Arc<Account>) {
+        if !Arc::ptr_eq(&self.account, account) {
+            (self.account, self.accounts) = (account.clone(), self.accounts + 1);
+        }
+    }
+
     /// Only of a write that is stale, or that there is no room for.
     fn timeout_if_unwanted(&self, call: &Glance) -> Option<Duration> {
         let timeout =
@@ -58,7 +68,7 @@ impl Screen {
         let is_unwanted = is_direct
             && admission::is_write(call.header(":path")?)
             && (admission::is_stale(call.behind_for, timeout)
-                || self.account.room_for_writes(timeout) <= call.new_calls);
+                || self.accounts <= 1 && self.account.room_for_writes(timeout) <= call.new_calls);
         is_unwanted.then_some(timeout)
     }
 
