@@ -19,6 +19,8 @@ along would not work for client certificates, and would protect nothing: a node 
 
 ## Users in a file
 
+The file is no longer the only place: see [users in the map](users-in-the-map.md).
+
 Users could live in the directory shard, as etcd keeps them in its store. Then `init` and `recover`, which run when there
 is no directory, would need a second mechanism, and a revocation would need a quorum. A file works in all those cases,
 and travels with the certificates. The price is that the operator must copy it to every node.

@@ -66,6 +66,9 @@ enum Command {
     /// Make the certificates, users and tokens of a secured cluster
     #[command(subcommand, after_help = commands::cert::EXAMPLE)]
     Cert(commands::cert::Command),
+    /// Add, change, revoke and list the users that a secured cluster keeps
+    #[command(subcommand, after_help = commands::user::EXAMPLE)]
+    User(commands::user::Command),
     /// Copy a running cluster's data to a directory or to S3
     Backup(commands::backup::Args),
     /// Fill a new cluster from a backup, or bring back one partition
@@ -149,6 +152,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Promote(args) => block_on(commands::promote::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
         Command::Cert(command) => commands::cert::run(command),
+        Command::User(command) => block_on(commands::user::run(command)),
         Command::Backup(args) => block_on(commands::backup::backup(args)),
         Command::Restore(args) => block_on(commands::backup::restore(args)),
         Command::Inspect(args) => commands::inspect::run(args),

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use flotilla_client::{Options, Sighting};
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_proto::v1::users_client::UsersClient;
 use flotilla_proto::{error_from_status, v1};
 use flotilla_security::{Channel, Dialer, names};
 use flotilla_types::{ClusterId, Error, MaxAgeRule, NodeId};
@@ -168,6 +169,26 @@ impl Admin {
             attempts.send(node.set_racks(request.clone())).await
         };
         Ok(self.change(attempts, set).await?.map_version)
+    }
+
+    /// See `ChangeUsers` in users.proto.
+    pub async fn change_users(
+        &self,
+        changes: Vec<v1::UserChange>,
+        is_import: bool,
+    ) -> Result<v1::ChangeUsersReply, AdminError> {
+        let request = &v1::ChangeUsersRequest { changes, is_import, change_id: rand::random() };
+        let attempts = &Attempts::default();
+        let change = |channel| async move {
+            attempts.send(UsersClient::new(channel).change_users(request.clone())).await
+        };
+        self.ask_with(attempts, change).await.map_err(|error| attempts.judge(error))
+    }
+
+    pub async fn list_users(&self) -> Result<v1::ListUsersReply, AdminError> {
+        let list =
+            |channel| async { UsersClient::new(channel).list_users(v1::ListUsersRequest {}).await };
+        self.ask_with(&Attempts::default(), list).await
     }
 
     /// Puts the newest format of the nodes in force, and returns it.

@@ -234,6 +234,7 @@ fn id_of(change: &Kind) -> Option<u64> {
         Kind::Hold(request) => request.change_id,
         Kind::Release(request) => request.change_id,
         Kind::Racks(request) => request.change_id,
+        Kind::Users(change) => change.request.as_ref()?.change_id,
         _ => 0,
     };
     Some(id).filter(|&id| id != 0)

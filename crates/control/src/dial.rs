@@ -3,11 +3,12 @@
 use std::error::Error;
 use std::time::Duration;
 
+use flotilla_placement::{ClusterMap, NodeInfo};
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_security::{Channel, Dialer, names, root_cause};
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, stream};
 use tonic::transport::Endpoint;
-use tonic::{Code, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 use crate::wire::control_client::ControlClient;
 
@@ -25,6 +26,28 @@ pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
 ) -> Result<T, Status> {
     let client = |channel| ControlClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
     with_channel(dialer, addr, timeout, |channel| call(client(channel))).await
+}
+
+/// Sends `message` to each node of `map` that has not been removed. The answers are in order of id.
+pub(crate) async fn call_every_node<'a, M: Clone, T, F>(
+    dialer: &Dialer,
+    map: &'a ClusterMap,
+    timeout: Duration,
+    message: M,
+    send: impl Fn(Client, Request<M>) -> F,
+) -> Vec<(&'a NodeInfo, Result<T, Status>)>
+where
+    F: Future<Output = Result<Response<T>, Status>>,
+{
+    let (send, mut calls) = (&send, Vec::new());
+    for seat in crate::survey::present(map) {
+        let request = crate::names::to_node(message.clone(), map, seat.id);
+        let answer = call(dialer, &seat.addr, timeout, move |node| send(node, request));
+        calls.push(async move { (seat, answer.await) });
+    }
+    let mut answers: Vec<_> = stream::iter(calls).buffer_unordered(FAN_OUT).collect().await;
+    answers.sort_by_key(|(seat, _)| seat.id);
+    answers
 }
 
 pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Status>>>(

@@ -50,6 +50,7 @@ mod top;
 mod unstored;
 mod upgrade;
 mod upkeep;
+mod users;
 
 pub use admin::{Admin, AdminError};
 pub use control::{Contents, Control, ControlError, Settings};

@@ -12,10 +12,9 @@ use flotilla_proto::v1::top_request::Order;
 use flotilla_proto::v1::{PartitionLoad, TopReply, TopRequest};
 use flotilla_security::Pass;
 use flotilla_types::{common_prefixes, limits};
-use futures::{StreamExt, stream};
 
-use crate::dial::{Client, FAN_OUT, call};
-use crate::{Control, LocalNode, Membership, names, survey, wire};
+use crate::dial::{Client, call_every_node};
+use crate::{Control, LocalNode, Membership, survey, wire};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// A node may first have to finish another caller's window.
@@ -37,17 +36,12 @@ impl<L: LocalNode> Control<L> {
         }
         self.0.top_limiter.acquire(survey::interval(&map)).await;
         let wanted = wire::SampleRequest { prefixes, order: top.order, limit: top.limit };
-        let mut asks = Vec::new();
-        for seat in survey::present(&map) {
-            let request = names::to_node(wanted.clone(), &map, seat.id);
-            let ask = |mut node: Client| async move { node.sample(request).await };
-            let answer = call(&self.0.settings.dialer, &seat.addr, PATIENCE, ask);
-            asks.push(async move { answer.await.map_err(|_| seat.id.0) });
-        }
-        for answer in stream::iter(asks).buffered(FAN_OUT).collect::<Vec<_>>().await {
+        let ask = |mut node: Client, request| async move { node.sample(request).await };
+        let dialer = &self.0.settings.dialer;
+        for (seat, answer) in call_every_node(dialer, &map, PATIENCE, wanted.clone(), ask).await {
             match answer {
                 Ok(sample) => reply.partitions.extend(sample.partitions),
-                Err(node) => reply.silent_nodes.push(node),
+                Err(_) => reply.silent_nodes.push(seat.id.0),
             }
         }
         Some(TopReply { partitions: pick(reply.partitions.iter(), &wanted), ..reply })

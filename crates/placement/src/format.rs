@@ -11,6 +11,7 @@
 //!          list(version time disks)                 the hold, if there is one. From format 7
 //!          list(prefs)                              unless there are none. From format 7
 //!          list(id) list(shard)                     standbys, 0 for none, and those that are behind. From format 7
+//!          version list(entry)                      users: `types/src/users.rs`. From format 7
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
@@ -20,6 +21,7 @@
 //!          list(shard id)                           holders that a recovery adds. From format 7
 //!          list(prefs)                              if they change. From format 7
 //!          list(shard id) list(shard) list(shard)   standbys, 0 for none; fell behind; caught up. From format 7
+//!          list(entry)                              the users that change. From format 7
 //! prefs  = list(id hundredths) list(racks) racks     weights, ranks from the best, and the standby region
 //! racks  = list(blob)
 //! disks  = list(id incarnation:u64)
@@ -42,7 +44,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules, NodeId,
-    ShardId, Token, TokenMap, WallTime,
+    ShardId, Token, TokenMap, Users, WallTime,
 };
 
 use crate::{
@@ -93,6 +95,10 @@ impl ClusterMap {
                 out.varint(node.unwrap_or_default().0.into())
             });
             put_list(&mut out, &self.behind, put_shard);
+            out.varint(self.users.version);
+            put_list(&mut out, &self.users.by_name, |out, (name, user)| {
+                Users::encode_entry(out, name, user.as_ref())
+            });
         }
         out
     }
@@ -136,6 +142,10 @@ impl ClusterMap {
             roles: Vec::new(),
             standbys: list_from_7(input, format_of(bytes), standby)?,
             behind: list_from_7(input, format_of(bytes), shard)?.into_iter().collect(),
+            users: match format_of(bytes) >= FormatVersion::V7 {
+                true => users(input)?.into(),
+                false => Default::default(),
+            },
         };
         map.roles = map.preferences.roles(&map.nodes);
         let named = map
@@ -169,7 +179,7 @@ impl Delta {
         put_list(&mut out, self.backup, |out, time| out.varint(time.0));
         let is_of_6 =
             self.naming.is_none() && self.holders.is_empty() && self.preferences.is_none();
-        assert!(self.format >= FormatVersion::V7 || is_of_6);
+        assert!(self.format >= FormatVersion::V7 || is_of_6 && self.users.is_empty());
         match self.format >= FormatVersion::V7 {
             true => put_list(&mut out, &self.naming, |out, naming| naming.encode(out)),
             false => put_reached(&mut out, &self.reached),
@@ -190,6 +200,9 @@ impl Delta {
             });
             put_list(&mut out, &self.fell_behind, put_shard);
             put_list(&mut out, &self.caught_up, put_shard);
+            put_list(&mut out, &self.users, |out, (name, user)| {
+                Users::encode_entry(out, name, user.as_ref())
+            });
         }
         out
     }
@@ -227,6 +240,7 @@ impl Delta {
             standbys: list_from_7(input, format_of(bytes), |it| Ok((shard(it)?, standby(it)?)))?,
             fell_behind: list_from_7(input, format_of(bytes), shard)?,
             caught_up: list_from_7(input, format_of(bytes), shard)?,
+            users: list_from_7(input, format_of(bytes), Users::decode_entry)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -374,6 +388,10 @@ fn preferences(input: &mut Decoder) -> Result<Preferences, Malformed> {
         ranks: list(input, |input| list(input, text))?,
         standby: list(input, text)?,
     })
+}
+
+fn users(input: &mut Decoder) -> Result<Users, Malformed> {
+    Ok(Users { version: input.varint()?, by_name: list(input, Users::decode_entry)? })
 }
 
 fn hold(input: &mut Decoder) -> Result<Hold, Malformed> {

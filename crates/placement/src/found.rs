@@ -86,6 +86,7 @@ pub fn found_with(
         roles,
         standbys: Vec::new(),
         behind: Default::default(),
+        users: Default::default(),
     })
 }
 

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use flotilla_types::{
     ClusterAddress, ClusterId, Epoch, EpochStart, Error, FormatVersion, HistoryName, Incarnation,
-    MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange, WallTime,
+    MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange, User, Users, WallTime,
 };
 
 use crate::{Lineage, Naming, Preferences, Role};
@@ -142,6 +143,7 @@ pub struct ClusterMap {
     pub(crate) standbys: Vec<Option<NodeId>>,
     /// Of the shards that have one, those whose far copy is missing or well behind, as their leaders last said.
     pub(crate) behind: BTreeSet<ShardId>,
+    pub(crate) users: Arc<Users>,
 }
 
 /// What changes between one version of the map and the next.
@@ -184,6 +186,8 @@ pub struct Delta {
     /// Shards whose far copies have fallen behind, and those whose have caught up. None before format 7.
     pub fell_behind: Vec<ShardId>,
     pub caught_up: Vec<ShardId>,
+    /// The entries that change. None before format 7.
+    pub users: Vec<(String, Option<User>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -289,6 +293,11 @@ impl ClusterMap {
     /// None is in force meanwhile.
     pub fn proposed_max_ages(&self) -> Option<&[MaxAgeRule]> {
         self.proposed_max_ages.as_deref()
+    }
+
+    /// There are none before format 7.
+    pub fn users(&self) -> &Arc<Users> {
+        &self.users
     }
 
     /// Not counting the directory.
@@ -454,6 +463,11 @@ impl ClusterMap {
         }
         if let Some(preferences) = &delta.preferences {
             self.preferences = preferences.clone();
+        }
+        if !delta.users.is_empty() {
+            let users = Arc::make_mut(&mut self.users);
+            users.version = delta.version;
+            users.by_name.extend(delta.users.iter().cloned());
         }
         self.roles = self.preferences.roles(&self.nodes);
         for shard in &delta.settled {

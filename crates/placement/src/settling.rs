@@ -3,13 +3,13 @@
 use crate::ClusterMap;
 
 impl ClusterMap {
-    /// Whether it differs from `earlier` only in which shards are known to have arrived. A rebuild makes
+    /// Whether it differs from `earlier` only in which shards are known to have arrived, or in its users. A rebuild makes
     /// several such versions in every second.
     pub fn only_settles(&self, earlier: &ClusterMap) -> bool {
         // There is no wildcard here, so a new field does not compile until it is compared.
         macro_rules! are_the_same {
             ($($field:ident),*) => {{
-                let ClusterMap { version: _, previous: _, $($field),* } = self;
+                let ClusterMap { version: _, previous: _, users: _, $($field),* } = self;
                 $(*$field == earlier.$field)&&*
             }};
         }

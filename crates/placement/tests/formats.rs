@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, Naming, NodeInfo, NodeState, Preferences};
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, Error, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules,
-    NodeId, ShardId, Token, WallTime,
+    NodeId, Role, ShardId, Token, TokenHash, User, WallTime,
 };
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
@@ -175,8 +175,8 @@ fn a_hold_is_stored_with_its_disks() {
     let held_disks = [(NodeId(2), Incarnation(7))].into();
     let delta = Delta { held_until: Some(WallTime(9)), held_disks, ..map.next_delta() };
     map.apply(&delta).unwrap();
-    assert!(delta.encode().ends_with(b"\x01\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0\0\0"));
-    assert!(map.encode().ends_with(b"\x01\x03\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0"));
+    assert!(delta.encode().ends_with(b"\x01\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0\0\0\0"));
+    assert!(map.encode().ends_with(b"\x01\x03\x09\x01\x02\x07\0\0\0\0\0\0\0\0\0\0\0\0"));
     assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
@@ -187,7 +187,7 @@ fn a_holder_that_a_recovery_adds_follows_the_target_that_had_settled() {
         (ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7), ShardId(0));
     let delta =
         Delta { settled: vec![shard], holders: vec![(shard, NodeId(3))], ..map.next_delta() };
-    assert!(delta.encode().ends_with(&[1, 0, 3, 0, 0, 0, 0]));
+    assert!(delta.encode().ends_with(&[1, 0, 3, 0, 0, 0, 0, 0]));
     map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
     assert_eq!(map.previous_replicas(shard), [2, 1, 3].map(NodeId));
     assert_eq!((map.settled_replicas(shard), map.moves_version()), (map.replicas(shard), 3));
@@ -199,11 +199,11 @@ fn a_map_of_format_7_records_its_names_and_the_shards_that_were_rescued_under_ea
     let mut map = ClusterMap::decode(MAP).unwrap();
     let naming = Some(Naming { name: "ab".parse().unwrap(), rescued: vec![ShardId(1)] });
     let delta = Delta { format: FormatVersion::V7, naming, ..map.next_delta() };
-    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\0\0\0\0\0\0"));
+    assert!(delta.encode().ends_with(b"\x01\x02ab\x01\x01\0\0\0\0\0\0\0"));
     assert_eq!(Delta::decode(&delta.encode()).unwrap(), delta);
     map.apply(&delta).unwrap();
     map.rename_for_move("c".parse().unwrap());
-    assert!(map.encode().ends_with(b"\x02\x02ab\x01c\x01\x01\x01\0\0\0\0\0"));
+    assert!(map.encode().ends_with(b"\x02\x02ab\x01c\x01\x01\x01\0\0\0\0\0\0\0"));
     assert_eq!(ClusterMap::decode(&map.encode()).unwrap(), map);
 }
 
@@ -217,13 +217,33 @@ fn a_map_of_format_7_records_weights_ranks_and_standbys() {
     let delta = Delta { preferences, standbys: vec![(shard, Some(NodeId(3)))], ..map.next_delta() };
     map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
     let preferences = &b"\x01\x01\x02\x32\x01\x01\x01r\x01\x01s"[..];
-    assert!(delta.encode().ends_with(&[preferences, &[1, 0, 3, 0, 0]].concat()));
-    assert!(map.encode().ends_with(&[preferences, &[2, 3, 0, 1, 0]].concat()));
+    assert!(delta.encode().ends_with(&[preferences, &[1, 0, 3, 0, 0, 0]].concat()));
+    assert!(map.encode().ends_with(&[preferences, &[2, 3, 0, 1, 0, 0, 0]].concat()));
     assert_eq!([1, 2].map(|id| map.role(NodeId(id)).rank), [0, 1]);
     assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map));
 
     let delta = Delta { fell_behind: vec![ShardId(5)], caught_up: vec![shard], ..map.next_delta() };
-    assert!(delta.encode().ends_with(&[0, 1, 5, 1, 0]) && map.lacks_far_copy(shard));
+    assert!(delta.encode().ends_with(&[0, 1, 5, 1, 0, 0]) && map.lacks_far_copy(shard));
     map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
     assert!(!map.lacks_far_copy(shard));
+}
+
+#[test]
+fn a_map_of_format_7_records_users_and_revoked_names_and_a_leap_keeps_them() {
+    let mut map = ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V7);
+    let ann = User {
+        token_sha256: vec![TokenHash([7; 32])],
+        weight: 3.try_into().unwrap(),
+        max_rate: 9.try_into().ok(),
+        ..User::new(Role::Write, vec!["p".into()])
+    };
+    let delta =
+        Delta { users: vec![("a".into(), Some(ann)), ("b".into(), None)], ..map.next_delta() };
+    let entries = [&b"\x02\x01a\x02\x01\x01p\x01"[..], &[7; 32], b"\x03\x09\x01b\x00"].concat();
+    assert!(delta.encode().ends_with(&entries));
+    map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
+    map.apply(&map.next_delta()).unwrap();
+    map.leap(100, MaxAgeRules::default());
+    assert!(map.encode().ends_with(&[&[3], &entries[..]].concat()));
+    assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }

@@ -17,6 +17,7 @@ mod request;
 mod restoring;
 mod subscribe;
 mod unary;
+mod users;
 pub mod wire;
 
 #[allow(clippy::all, rustdoc::all)]

@@ -1,77 +1,21 @@
 //! Users and their rights, as `access.toml` lists them.
 
-use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
-use flotilla_types::{Error, Share, UserWeight};
+use flotilla_types::{Error, Role, User};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, ACCESS_FILE, File, SetupError};
-use crate::token::{Token, TokenHash};
-
-/// Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Read,
-    Write,
-    Admin,
-    /// Only a node's certificate gives this.
-    #[serde(skip)]
-    Node,
-}
-
-impl FromStr for Role {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Role, Self::Err> {
-        match text {
-            "read" => Ok(Role::Read),
-            "write" => Ok(Role::Write),
-            "admin" => Ok(Role::Admin),
-            _ => Err("the roles are read, write and admin"),
-        }
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct User {
-    pub role: Role,
-    /// Of the partitions that the role covers. It has no default, so that a file that is cut short
-    /// grants less and never more.
-    pub prefixes: Vec<String>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    token_sha256: Vec<TokenHash>,
-    #[serde(default, skip_serializing_if = "UserWeight::is_default")]
-    weight: UserWeight,
-    max_rate: Option<NonZeroU32>,
-}
-
-impl User {
-    pub fn new(role: Role, prefixes: Vec<String>) -> User {
-        User { role, prefixes, token_sha256: Vec::new(), weight: <_>::default(), max_rate: None }
-    }
-
-    fn share(&self) -> Share {
-        Share { weight: self.weight, max_rate: self.max_rate }
-    }
-
-    /// Only the token's hash is kept.
-    pub fn add_token(&mut self) -> Token {
-        let token = Token::generate();
-        self.token_sha256.push(token.hash());
-        token
-    }
-}
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccessFile {
+    /// These names are shut out, whether this file or the cluster has them as users.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<String>,
     /// By name, which for a client certificate is its common name.
     #[serde(default)]
     pub users: BTreeMap<String, User>,
@@ -79,14 +23,21 @@ pub struct AccessFile {
 
 impl AccessFile {
     pub fn load(dir: &Path) -> Result<AccessFile, SetupError> {
-        AccessFile::parse(&File::read(&dir.join(ACCESS_FILE))?)
+        AccessFile::read(&dir.join(ACCESS_FILE))
+    }
+
+    pub fn read(path: &Path) -> Result<AccessFile, SetupError> {
+        AccessFile::parse(&File::read(path)?)
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), SetupError> {
         let path = dir.join(ACCESS_FILE);
         self.check().map_err(|problem| SetupError::new(&path, problem))?;
-        let text = toml::to_string(self).map_err(|error| SetupError::new(&path, error))?;
-        files::write(&path, &text, files::PUBLIC)
+        files::write(&path, &self.to_text(), files::PUBLIC)
+    }
+
+    pub fn to_text(&self) -> String {
+        toml::to_string(self).expect("no user has a node's role")
     }
 
     pub(crate) fn parse(file: &File) -> Result<AccessFile, SetupError> {
@@ -105,15 +56,11 @@ impl AccessFile {
     }
 
     fn check(&self) -> Result<(), String> {
-        let limited = |user: &User| user.role == Role::Admin && user.prefixes != [""];
-        match self.users.iter().find(|(_, user)| limited(user)) {
-            Some((name, _)) => Err(format!("{name} is an admin, which no prefix can limit")),
-            None => Ok(()),
-        }
+        self.users.iter().try_for_each(|(name, user)| user.check(name))
     }
 }
 
-/// What one credential allows, until a reload revokes it.
+/// What one credential allows, until a change of its user revokes it.
 #[derive(Debug)]
 pub struct Pass {
     /// Empty for a node.
@@ -163,43 +110,9 @@ impl Pass {
     pub fn is_revoked(&self) -> bool {
         self.revoked.load(Relaxed)
     }
-}
 
-#[derive(PartialEq)]
-pub(crate) enum Credential {
-    Token(TokenHash),
-    Certificate { name: String },
-}
-
-#[derive(Default)]
-pub(crate) struct Passes(Vec<(Credential, Arc<Pass>)>, BTreeMap<String, Share>);
-
-impl Passes {
-    pub fn find(&self, credential: &Credential) -> Option<Arc<Pass>> {
-        self.0.iter().find(|(known, _)| known == credential).map(|(_, pass)| pass.clone())
-    }
-
-    pub fn share_of(&self, user: &str) -> Share {
-        self.1.get(user).copied().unwrap_or_default()
-    }
-
-    /// Revokes each pass that `access` changes or drops. Streams under the others carry on.
-    pub fn update(&mut self, access: AccessFile) {
-        let mut old = std::mem::take(&mut self.0);
-        self.1 = access.users.iter().map(|(name, user)| (name.clone(), user.share())).collect();
-        for (name, User { role, prefixes, token_sha256, .. }) in access.users {
-            let tokens = token_sha256.into_iter().map(Credential::Token);
-            for credential in tokens.chain([Credential::Certificate { name: name.clone() }]) {
-                let unchanged = old.iter().position(|(known, pass)| {
-                    *known == credential && pass.role == role && pass.prefixes == prefixes
-                });
-                self.0.push(match unchanged {
-                    Some(index) => old.swap_remove(index),
-                    None => (credential, Pass::new(&name, role, prefixes.clone())),
-                });
-            }
-        }
-        old.iter().for_each(|(_, pass)| pass.revoked.store(true, Relaxed));
+    pub(crate) fn revoke(&self) {
+        self.revoked.store(true, Relaxed);
     }
 }
 
@@ -240,17 +153,5 @@ mod tests {
             let error = load(&format!("[users.ann]\n{user}")).err().expect(user);
             assert!(!error.to_string().contains("secret"), "{error}");
         }
-    }
-
-    #[test]
-    fn an_update_revokes_only_the_passes_that_it_changes() {
-        let user = |name, role| format!("[users.{name}]\nrole = '{role}'\nprefixes = ['']\n");
-        let mut passes = Passes::default();
-        passes.update(load(&["a", "b", "c"].map(|name| user(name, "write")).concat()).unwrap());
-        let find = |name: &str| passes.find(&Credential::Certificate { name: name.into() });
-        let held = ["a", "b", "c"].map(|name| find(name).unwrap());
-
-        passes.update(load(&[user("a", "write"), user("b", "read")].concat()).unwrap());
-        assert_eq!(held.map(|pass| pass.is_revoked()), [false, true, true]);
     }
 }

@@ -74,6 +74,10 @@ impl Dialer {
         Dialer { name, ..self }
     }
 
+    pub fn is_secure(&self) -> bool {
+        self.tls.is_some()
+    }
+
     pub fn name(&self) -> Option<HistoryName> {
         self.name
     }

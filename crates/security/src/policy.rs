@@ -40,6 +40,7 @@ impl Need {
                 "ChangeNodes" | "ConfirmMaxAges" | "Purge" | "GiveUpDamage" | "FinalizeUpgrade"
                 | "Hold" | "Release" | "Rebalance" | "SetRacks",
             )
+            | ("flotilla.v1.Users", "ChangeUsers" | "ListUsers")
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin
             }

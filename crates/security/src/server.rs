@@ -1,18 +1,20 @@
 //! A node's side: its certificate directory, and the decision to let a request in.
 
+use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::SystemTime;
 
-use flotilla_types::{Error, Share};
+use flotilla_types::{Error, Share, Users};
 use parking_lot::{Mutex, RwLock};
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tonic::codegen::http::{HeaderMap, header};
 
-use crate::access::{Credential, Passes};
 use crate::files::{ACCESS_FILE, CA_CERT, File, NODE_CERT, NODE_KEY, SetupError};
+use crate::passes::Passes;
 use crate::{AccessFile, Dialer, Need, Pass, Peer, Role, Stream, Tls, Token, tls};
 
 /// The first byte of every TLS connection.
@@ -35,6 +37,16 @@ pub struct Security {
     /// What the settings in use were made from.
     tls_files: Mutex<[File; 3]>,
     access_file: Mutex<Option<File>>,
+    /// What `passes` was made from. It is locked throughout each change of those.
+    users: Mutex<(Arc<AccessFile>, Arc<Users>)>,
+    /// Until the node has a map, it cannot tell the cluster's users from strangers.
+    knows_cluster: AtomicBool,
+}
+
+impl fmt::Debug for Security {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Security").field("dir", &self.dir).finish_non_exhaustive()
+    }
 }
 
 impl Security {
@@ -49,6 +61,8 @@ impl Security {
             node_pass: Pass::new("", Role::Node, vec![String::new()]),
             tls_files: Mutex::new(files),
             access_file: Mutex::default(),
+            users: Mutex::default(),
+            knows_cluster: false.into(),
         };
         security.reload_users()?;
         Ok(security)
@@ -76,10 +90,33 @@ impl Security {
         if in_use.as_ref() == Some(&file) {
             return Ok(false);
         }
-        let access = AccessFile::parse(&file)?;
-        self.passes.write().update(access);
+        let (access, mut users) = (AccessFile::parse(&file)?, self.users.lock());
+        users.0 = access.into();
+        self.replace_passes(&users.0, &users.1);
         *in_use = Some(file);
         Ok(true)
+    }
+
+    /// Goes by the cluster's `users` from now on, unless it has had later ones. It revokes passes as a reload does.
+    pub fn adopt(&self, users: &Arc<Users>) {
+        let (file, in_use) = &mut *self.users.lock();
+        if users.version > in_use.version {
+            *in_use = users.clone();
+            self.replace_passes(file, in_use);
+            tracing::info!(version = users.version, "took the cluster's users");
+        }
+        self.knows_cluster.store(true, SeqCst);
+    }
+
+    fn replace_passes(&self, file: &AccessFile, cluster: &Users) {
+        let next = self.passes.read().successor(file, cluster);
+        let old = std::mem::replace(&mut *self.passes.write(), next);
+        old.retire(&self.passes.read());
+    }
+
+    /// As it was last read.
+    pub fn file(&self) -> Arc<AccessFile> {
+        self.users.lock().0.clone()
     }
 
     /// When other nodes and clients will stop accepting the certificate that is in use.
@@ -116,16 +153,22 @@ impl Security {
         need: Need,
     ) -> Result<Option<Arc<Pass>>, Error> {
         let Need::Role(role) = need else { return Ok(None) };
-        let find = |credential| self.passes.read().find(&credential);
+        // What `init` calls needs an admin of the file, and says so at once.
+        let is_final = self.knows_cluster.load(SeqCst) || role >= Role::Admin;
         let pass = match (peer, headers.get(header::AUTHORIZATION)) {
-            (Peer::Plaintext, _) | (Peer::Anonymous, None) => None,
+            (Peer::Plaintext, _) | (Peer::Anonymous, None) => return Err(Error::Unauthenticated),
             (_, Some(header)) => {
-                Token::from_header(header).and_then(|token| find(Credential::Token(token.hash())))
+                let hash = Token::from_header(header).map(|token| token.hash());
+                hash.and_then(|hash| self.passes.read().of_token(hash).cloned())
             }
-            (Peer::Client(name), None) => find(Credential::Certificate { name: name.clone() }),
+            (Peer::Client(name), None) => self.pass_of(name),
             (Peer::Node, None) => Some(self.node_pass.clone()),
         };
-        let pass = pass.ok_or(Error::Unauthenticated)?;
+        let pass = pass.ok_or(if is_final {
+            Error::Unauthenticated
+        } else {
+            Error::NotLeader { leader: None }
+        })?;
         if pass.role >= role { Ok(Some(pass)) } else { Err(Error::Denied) }
     }
 
@@ -136,7 +179,7 @@ impl Security {
 
     /// The pass of a user's certificate, which every user has.
     pub fn pass_of(&self, user: &str) -> Option<Arc<Pass>> {
-        self.passes.read().find(&Credential::Certificate { name: user.into() })
+        self.passes.read().of_name(user).cloned()
     }
 }
 

@@ -4,9 +4,9 @@ use std::fmt;
 
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
+use flotilla_types::TokenHash;
 use ring::digest::{SHA256, digest};
 use ring::rand::SystemRandom;
-use subtle::ConstantTimeEq;
 use tonic::codegen::http::HeaderValue;
 
 use crate::files::BYTE_ORDER_MARK;
@@ -55,7 +55,7 @@ impl Token {
         header
     }
 
-    pub(crate) fn hash(&self) -> TokenHash {
+    pub fn hash(&self) -> TokenHash {
         TokenHash(digest(&SHA256, self.0.as_bytes()).as_ref().try_into().expect("32 bytes"))
     }
 }
@@ -63,33 +63,6 @@ impl Token {
 impl fmt::Debug for Token {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Token(..)")
-    }
-}
-
-/// SHA-256, written in hexadecimal, and compared in constant time.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub(crate) struct TokenHash([u8; 32]);
-
-impl PartialEq for TokenHash {
-    fn eq(&self, other: &TokenHash) -> bool {
-        self.0.ct_eq(&other.0).into()
-    }
-}
-
-impl From<TokenHash> for String {
-    fn from(hash: TokenHash) -> String {
-        hash.0.iter().map(|byte| format!("{byte:02x}")).collect()
-    }
-}
-
-impl TryFrom<String> for TokenHash {
-    type Error = &'static str;
-
-    fn try_from(hex: String) -> Result<TokenHash, Self::Error> {
-        let byte = |at: usize| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
-        let bytes: Option<Vec<u8>> = (0..hex.len()).step_by(2).map(byte).collect();
-        bytes.and_then(|bytes| bytes.try_into().ok()).map(TokenHash).ok_or("not a SHA-256 hash")
     }
 }
 

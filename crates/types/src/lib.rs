@@ -22,6 +22,7 @@ mod subscription;
 mod time;
 mod token_map;
 mod tokens;
+mod users;
 mod versions;
 mod write;
 
@@ -44,6 +45,7 @@ pub use subscription::{Cursor, Event, Start, Subscription, Target};
 pub use time::{Moment, Now, ShardTime, WallTime, lifetime_ms};
 pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
+pub use users::{Role, TokenHash, User, Users};
 pub use versions::{Build, FormatVersion, TooNew};
 pub use write::{
     Condition, Effect, Effects, Guard, IMPORT_PREFIX, Mutation, PlainWrite, RESTORE_KEY, Restoring,

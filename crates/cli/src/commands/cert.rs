@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use flotilla_security::{ACCESS_FILE, AccessFile, Authority, Role, User, client_files};
+use flotilla_security::{ACCESS_FILE, AccessFile, Authority, Role, Token, User, client_files};
 
 use crate::exit::Failure;
 use crate::options::{parse_duration, parse_path};
@@ -16,7 +16,8 @@ Example:
   flotilla cert token chat --role write --prefix chat/ > chat.token
   flotilla cert node --host db1.example.com --out db1
 
-Start each node with `--certs db1` and so on. When access.toml changes, copy it to every node.";
+Start each node with `--certs db1` and so on. When access.toml changes, copy it to every node.
+Once the cluster runs, `flotilla user` changes users everywhere, with no file to copy.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -44,6 +45,9 @@ pub enum Command {
     Client {
         #[command(flatten)]
         user: UserArgs,
+        /// The cluster keeps this user, so leave access.toml alone: see `flotilla user add`
+        #[arg(long, conflicts_with = "role")]
+        cluster_user: bool,
         #[arg(long, default_value = "1year", value_parser = parse_duration)]
         lifetime: Duration,
     },
@@ -51,7 +55,7 @@ pub enum Command {
     Token(UserArgs),
     /// Print a new key for `backup --key-file`. Nothing keeps a copy, and a backup cannot be restored without it
     BackupKey,
-    /// Remove a user, and so shut out all of its tokens and certificates
+    /// Remove a user from access.toml, and so shut out its tokens and certificates, unless the cluster keeps it
     Revoke {
         name: String,
         #[command(flatten)]
@@ -70,7 +74,15 @@ pub struct Home {
 pub struct UserArgs {
     #[arg(value_parser = parse_name)]
     name: String,
-    /// For a new user: read, write or admin. Each includes those before it
+    #[command(flatten)]
+    rights: RightsArgs,
+    #[command(flatten)]
+    home: Home,
+}
+
+#[derive(clap::Args)]
+pub struct RightsArgs {
+    /// A new user needs one: read, write or admin. Each includes those before it
     #[arg(long)]
     role: Option<Role>,
     /// Limit the role to partitions that start with this. May be repeated
@@ -79,8 +91,14 @@ pub struct UserArgs {
     /// Allow no partition at all, as for a user that only watches status and metrics
     #[arg(long, requires = "role", conflicts_with = "prefix")]
     no_data: bool,
-    #[command(flatten)]
-    home: Home,
+}
+
+impl RightsArgs {
+    /// The role, and its prefixes.
+    pub fn given(&self) -> Option<(Role, Vec<String>)> {
+        let everything = self.prefix.is_empty() && !self.no_data;
+        Some((self.role?, if everything { vec![String::new()] } else { self.prefix.clone() }))
+    }
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -97,21 +115,30 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             say!("start the node with --certs {}", out.display());
         }
-        Command::Client { user, lifetime } => {
+        Command::Client { user, cluster_user, lifetime } => {
             let (dir, name) = (&user.home.dir, &user.name);
             let authority = open_authority(dir)?;
-            user.enrol(|_| ())?;
+            if !cluster_user {
+                user.enrol(|_| ())?;
+            }
             authority.issue_client(dir, name, lifetime)?;
             let (certificate, key) = client_files(dir, name);
             say!("use --tls-cert {} --tls-key {}", certificate.display(), key.display());
         }
         Command::BackupKey => println!("{}", flotilla_backup::Key::generate()),
-        Command::Token(user) => println!("{}", user.enrol(User::add_token)?.reveal()),
+        Command::Token(user) => {
+            let token = Token::generate();
+            user.enrol(|user| user.token_sha256.push(token.hash()))?;
+            println!("{}", token.reveal());
+        }
         Command::Revoke { name, home: Home { dir } } => {
             let unknown = || Failure::NotFound("there is no such user".into());
             edit_users(&dir, |access| Ok(access.users.remove(&name).ok_or_else(unknown)?))?;
             let file = dir.join(ACCESS_FILE);
             say!("each node shuts {name} out once it has a copy of {}", file.display());
+            say!(
+                "if `flotilla user list` shows that the cluster keeps it, run `flotilla user revoke` too"
+            );
         }
     }
     Ok(())
@@ -124,11 +151,9 @@ fn open_authority(dir: &Path) -> anyhow::Result<Authority> {
 impl UserArgs {
     /// Adds the user if it is new. It never changes the rights of one that is not.
     fn enrol<T>(&self, change: impl FnOnce(&mut User) -> T) -> anyhow::Result<T> {
-        let everything = self.prefix.is_empty() && !self.no_data;
-        let prefixes = if everything { vec![String::new()] } else { self.prefix.clone() };
         let name = &self.name;
         edit_users(&self.home.dir, |access| {
-            if let Some(role) = self.role {
+            if let Some((role, prefixes)) = self.rights.given() {
                 let new = || User::new(role, prefixes.clone());
                 let user = access.users.entry(name.clone()).or_insert_with(new);
                 if (user.role, &user.prefixes) != (role, &prefixes) {
@@ -157,7 +182,7 @@ fn edit_users<T>(
 }
 
 /// It becomes part of a file's name.
-fn parse_name(name: &str) -> Result<String, &'static str> {
+pub fn parse_name(name: &str) -> Result<String, &'static str> {
     let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
     let sound = plain && (1..=64).contains(&name.len());
     sound.then(|| name.into()).ok_or("a name is 1 to 64 letters, digits and the signs -_.@")

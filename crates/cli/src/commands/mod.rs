@@ -21,4 +21,5 @@ pub mod settle_streams;
 pub mod status;
 mod unapplied;
 pub mod upgrade;
+pub mod user;
 pub mod vouch;

@@ -190,6 +190,13 @@ fn describe(recovery: &Recovery, saved: &[Saved]) -> Result<String, std::fmt::Er
              for maximum ages is in force then, until you confirm them"
         )?;
     }
+    if recovery.may_lose_users() {
+        writeln!(
+            text,
+            "the cluster's users are those of the newest map that is left. A revocation that none of these disks \
+             has is undone, so check `flotilla user list`"
+        )?;
+    }
     for Rescue { shard, node, survivor } in shards.iter().take(LISTED_SHARDS) {
         match survivor {
             Some(end) => writeln!(

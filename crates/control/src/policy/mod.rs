@@ -12,7 +12,7 @@ use flotilla_placement::{
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::{
-    Epoch, EpochStart, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId,
+    Epoch, EpochStart, FormatVersion, Incarnation, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Users,
     WallTime,
 };
 use tonic::Status;
@@ -23,7 +23,7 @@ use crate::new_rack::{Arrivals, seat_for, weight_of};
 use crate::rule_changes::RuleChanges;
 use crate::survey::{Survey, holders_beside, is_outage};
 use crate::wire::{self, change::Kind};
-use crate::{hold, max_ages, names, rebalance, refill, upgrade};
+use crate::{hold, max_ages, names, rebalance, refill, upgrade, users};
 
 /// A refusal carries its reason. It is `Aborted` if time will cure it, so that callers ask again.
 type Verdict = Result<(), Status>;
@@ -63,6 +63,7 @@ fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         | Kind::Hold(_)
         | Kind::Release(_)
         | Kind::Holders(_)
+        | Kind::Users(_)
         | Kind::BackedUpMs(_) => false,
     }
 }
@@ -118,6 +119,7 @@ pub(crate) fn decide(
         held_until: None,
         held_disks: BTreeMap::new(),
         naming: None,
+        users: None,
     };
     let verdicts = changes.iter().map(|change| draft.consider(change.clone())).collect();
     Decision { verdicts, outcome: draft.finish(random) }
@@ -149,6 +151,8 @@ struct Draft<'a> {
     held_until: Option<WallTime>,
     held_disks: BTreeMap<NodeId, Incarnation>,
     naming: Option<Naming>,
+    /// If any change of them has been accepted.
+    users: Option<Users>,
 }
 
 impl Draft<'_> {
@@ -163,6 +167,11 @@ impl Draft<'_> {
                 self.measured = Some(measured);
             }
             Kind::Racks(request) => return self.set_racks(request),
+            Kind::Users(change) => {
+                self.check_format("keeping users in the cluster")?;
+                let before = self.users.as_ref().unwrap_or(self.map.users());
+                self.users = Some(users::rules::amend(before, &change).map_err(refusal)?);
+            }
             Kind::FarCopies(news) if news.map_version < self.map.moves_version() => {}
             Kind::FarCopies(wire::FarCopies { fell_behind, caught_up, .. }) => {
                 let news = [(fell_behind, true), (caught_up, false)].into_iter();
@@ -393,6 +402,8 @@ impl Draft<'_> {
             }
         }
         delta.naming = self.naming;
+        let entries = self.users.into_iter().flat_map(|it| it.by_name);
+        delta.users = entries.filter(|it| map.users().by_name.get(&it.0) != Some(&it.1)).collect();
         delta.settled = self.settled.into_iter().collect();
         if delta == map.next_delta() {
             return None;

@@ -354,3 +354,23 @@ fn asking_to_join_twice_makes_one_seat() {
     change(&mut map, &[], join).unwrap();
     assert_eq!((map.version(), map.nodes().len()), (2, 4));
 }
+
+#[test]
+fn the_cluster_keeps_users_only_once_format_7_is_in_force() {
+    use flotilla_proto::v1::{self, user_change::Action};
+    let user = Some(v1::User { name: "ann".into(), ..Default::default() });
+    let changes = vec![v1::UserChange { action: Action::Revoke.into(), user }];
+    let request = Some(v1::ChangeUsersRequest { changes, is_import: true, change_id: 0 });
+    let revoke = Kind::Users(wire::UsersChange { request, names_in_file: Vec::new() });
+    let mut map = map(1, 3).with_format(FormatVersion::V6);
+    assert!(change(&mut map, &[], revoke.clone()).unwrap_err().message().contains("Finalize"));
+
+    let mut map = map.with_format(FormatVersion::V7);
+    for _ in 0..2 {
+        change(&mut map, &[], revoke.clone()).unwrap();
+        assert_eq!(
+            (map.version(), map.users().version, &map.users().by_name["ann"]),
+            (2, 2, &None)
+        );
+    }
+}

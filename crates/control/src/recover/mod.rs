@@ -318,6 +318,11 @@ impl Recovery {
         self.rescues.iter().any(|rescue| rescue.shard == ShardId::DIRECTORY)
     }
 
+    /// Whether the cluster's users may go back to an earlier list. The newest map that any node has is kept.
+    pub fn may_lose_users(&self) -> bool {
+        self.dialer.is_secure() && (self.rescues_directory() || self.has_gone_back)
+    }
+
     /// Returns the new epoch, which is `least_epoch` or later, once every rescued shard has a leader
     /// and no shard can use an older one. Each step is given `patience`.
     ///

@@ -193,6 +193,7 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         refill_bytes_per_s: config.refill_bytes_per_s(),
         max_age_history_bytes: config.max_age_history.as_u64() as usize,
         dialer: dialer.clone(),
+        security: security.clone(),
         data_dir: data_dir.disk.root().into(),
         contents: data_dir
             .contents()

@@ -224,6 +224,9 @@ fn refusal(peer: &Peer, error: Error) -> axum::response::Response {
             let advice = "give a token, as a bearer token or as the password\n";
             (StatusCode::UNAUTHORIZED, challenge, advice).into_response()
         }
+        (_, Error::NotLeader { .. }) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "the node is not in a cluster yet\n").into_response()
+        }
         _ => (StatusCode::FORBIDDEN, "permission denied\n").into_response(),
     }
 }

@@ -6,8 +6,10 @@ mod listings;
 mod open_calls;
 mod refusals;
 mod restores;
+mod shares;
 mod sharing;
 mod upkeep;
+mod users;
 mod watching;
 
 use std::path::Path;

@@ -1,0 +1,86 @@
+//! Users' shares of a node. The simulator and `benchmarks/tenants` show how long a quiet user waits.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use flotilla_client::{Client, Options};
+use flotilla_proto::error_from_status;
+use flotilla_types::{Error, Limit};
+use futures::future::join_all;
+
+use super::*;
+use crate::harness::{eventually, read_all};
+
+async fn client(secured: &Secured, token: &str) -> Client {
+    let options = Options { timeout: PATIENCE, dialer: secured.token(token), ..Options::default() };
+    Client::connect(&secured.cluster.addrs(), options).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_ceiling_refuses_only_its_own_user_by_name_on_any_connection_until_it_is_lifted() {
+    let secured = Secured::start().await;
+    let capped = secured.cluster.run("user add capped --role write --max-rate 20").await.text();
+    // Each call has a connection of its own, and some are forwarded.
+    let refusals = async |token: &str| {
+        let calls = (0..90).map(async |call| {
+            let mut stub = secured.stub(&secured.token(token), call % 3);
+            stub.put(patiently(put("chat/a"))).await.err().map(|it| error_from_status(&it))
+        });
+        Vec::from_iter(join_all(calls).await.into_iter().flatten())
+    };
+    let began = Instant::now();
+    let (mut refused, mut made) = (Vec::new(), 0);
+    while refused.is_empty() {
+        let (own, others) = tokio::join!(refusals(&capped), refusals(&secured.writer));
+        assert_eq!(others, []);
+        (refused, made) = (own, made + 90);
+        assert!((made - refused.len()) as f64 <= 20.0 * (began.elapsed().as_secs_f64() + 2.0));
+    }
+    assert!(refused.iter().all(|it| *it == Some(Error::Overloaded(Limit::Quota))), "{refused:?}");
+
+    let on_stream = client(&secured, &capped).await;
+    let began = Instant::now();
+    join_all((0..60).map(async |_| on_stream.put("chat/a", "k", "").await.unwrap())).await;
+    assert!(began.elapsed() > Duration::from_secs(1), "it has 20 at once, and 20 a second");
+
+    secured.cluster.run("user set capped --no-max-rate").await.text();
+    eventually("it is lifted", async || refusals(&capped).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn writes_that_wait_at_the_turnstile_take_effect_once_though_a_node_is_killed() {
+    const ROOMS: usize = 8;
+    const EACH: usize = 2000;
+    let mut secured = Secured::start().await;
+    let other = secured.cluster.run("user add other --role write").await.text();
+    let (loud, quiet) = (client(&secured, &secured.writer).await, client(&secured, &other).await);
+    let rooms = || (0..ROOMS).map(|room| format!("chat/{room}"));
+    let call_quietly = async || {
+        join_all(rooms().map(async |room| quiet.put(room, "quiet", "").await.unwrap())).await
+    };
+    call_quietly().await;
+    // A node looks at who has called ten times a second.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    let append = async |room: String, number: usize| {
+        loud.append(room, "messages", format!("{number:0500}")).await.unwrap()
+    };
+    let flood = async |room: String| {
+        let mut positions = Vec::new();
+        for wave in Vec::from_iter(0..EACH).chunks(500) {
+            positions.extend(join_all(wave.iter().map(|&it| append(room.clone(), it))).await);
+        }
+        positions
+    };
+    let disturb = async {
+        call_quietly().await;
+        secured.cluster.kill([1]);
+        call_quietly().await;
+    };
+    let (positions, ()) = tokio::join!(join_all(rooms().map(flood)), disturb);
+    for (room, positions) in rooms().zip(positions) {
+        let found = read_all(&quiet, &room).await.into_iter().map(|it| (it.position, it.value));
+        let made = (0..EACH).map(|number| (positions[number], format!("{number:0500}").into()));
+        assert!(found.eq(BTreeSet::from_iter(made)), "{room} differs");
+    }
+}

@@ -1,0 +1,206 @@
+//! Users that the cluster keeps.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::*;
+use crate::backup::new_directory;
+use crate::harness::{eventually, run};
+use crate::recover::recover_without;
+
+const REFUSED: Code = Code::Unauthenticated;
+
+impl Secured {
+    /// Returns what shows its token.
+    async fn add_user(&self, line: &str) -> Dialer {
+        self.token(&self.cluster.run(&format!("user add {line}")).await.text())
+    }
+
+    async fn says(&self, node: usize, dialer: &Dialer) -> Code {
+        code(self.stub(dialer, node).routes(v1::RoutesRequest::default()).await)
+    }
+
+    /// Its first answer, once it has started.
+    async fn first_says(&self, node: usize, dialer: &Dialer) -> Code {
+        let mut answer = Code::Unavailable;
+        eventually("it answers", async || {
+            answer = self.says(node, dialer).await;
+            [Code::Ok, REFUSED].contains(&answer)
+        })
+        .await;
+        answer
+    }
+
+    async fn listed(&self, name: &str) -> Value {
+        let list = self.cluster.run("user list --json").await.json();
+        list["users"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap().clone()
+    }
+}
+
+/// Nothing here waits for a change to spread: each has when its command ends.
+#[tokio::test]
+async fn every_node_goes_by_a_change_of_users_once_its_command_has_ended() {
+    let secured = Secured::start().await;
+    let run = async |line: &str| secured.cluster.run(&format!("user {line}")).await;
+    let added = run("add ann --role write --prefix ann/ --weight 3 --json").await.json();
+    let first = secured.token(added["token"].as_str().unwrap());
+    assert!(secured.all_say(&first, Code::Ok).await && added["nodes_behind"] == json!([]));
+    let write = async |dialer, room| code(secured.stub(dialer, 2).put(patiently(put(room))).await);
+    assert_eq!(write(&first, "ann/a").await, Code::Ok);
+    assert_eq!(write(&first, "chat/a").await, Code::PermissionDenied);
+
+    let second = secured.add_user("ann").await;
+    secured.cluster.cert("client ann --cluster-user").await;
+    let certificate = secured.certificate(&secured.cluster.certs(), "ann");
+    run(&format!("revoke ann --token-id {}", added["token_id"].as_str().unwrap())).await.text();
+    assert!(secured.all_say(&first, REFUSED).await);
+    run("set ann --role read --prefix ann/").await.text();
+    for dialer in [&second, &certificate] {
+        assert!(secured.all_say(dialer, Code::Ok).await);
+        assert_eq!(write(dialer, "ann/a").await, Code::PermissionDenied);
+    }
+    let ann = secured.listed("ann").await;
+    assert_eq!([&ann["role"], &ann["weight"]], [&json!("read"), &json!(3)]);
+
+    let follow = async |node| secured.stub(&second, node).follow(follow("ann/a")).await.unwrap();
+    let streams = join_all(secured.cluster.nodes().map(follow)).await;
+    run("revoke ann").await.text();
+    assert!(
+        secured.all_say(&second, REFUSED).await && secured.all_say(&certificate, REFUSED).await
+    );
+    secured.cluster.run("append ann/a messages secret").await.text();
+    for stream in streams {
+        let rest = stream.into_inner().map(|it| format!("{it:?}")).collect::<String>();
+        let rest = timeout(Duration::from_secs(20), rest).await.expect("the stream has ended");
+        assert!(!rest.contains("secret"));
+    }
+
+    run("add ann --role read").await.fails(1, "never used again");
+    run("add reader --role admin").await.fails(1, "a user of access.toml");
+    run("revoke raeder").await.fails(1, "there is no user");
+    run("revoke admin").await.fails(1, "its own role");
+    let token = added["token"].as_str().unwrap();
+    assert!(secured.cluster.nodes().all(|node| !secured.cluster.log_text(node).contains(token)));
+}
+
+#[tokio::test]
+async fn a_revocation_names_the_nodes_that_lack_it_and_outlasts_the_file_restarts_and_a_recovery() {
+    let mut secured = Secured::start().await;
+    let (ann, bob) =
+        (secured.add_user("ann --role read").await, secured.add_user("bob --role read").await);
+    let of_file = secured.token(&secured.writer);
+    secured.cluster.run("user revoke writer").await.text();
+    assert!(secured.all_say(&of_file, REFUSED).await);
+
+    secured.cluster.signal(2, Signal::STOP);
+    let revoked = secured.cluster.run("user revoke ann --json").await;
+    assert!(revoked.stderr.contains(&format!("at {} has not confirmed", secured.cluster.addr(2))));
+    assert_eq!(revoked.json()["nodes_behind"].as_array().unwrap().len(), 1);
+    secured.cluster.signal(2, Signal::CONT);
+    let is_whole =
+        async || secured.cluster.run("user list --json").await.json()["nodes_behind"] == json!([]);
+    eventually("every node has it", is_whole).await;
+
+    // Alone, it has no directory to ask.
+    let lost =
+        [secured.cluster.id(0).await, secured.cluster.id(1).await].map(|it| it.0 as usize - 1);
+    secured.cluster.kill(0..3);
+    secured.cluster.restart(2);
+    assert_eq!(secured.first_says(2, &of_file).await, REFUSED);
+    assert_eq!([secured.says(2, &ann).await, secured.says(2, &bob).await], [REFUSED, Code::Ok]);
+    assert_eq!(secured.listed("ann").await["revoked"], true);
+
+    assert!(recover_without(&secured.cluster, &lost).await.text().contains("flotilla user list"));
+    for (dialer, answer) in [(&of_file, REFUSED), (&ann, REFUSED), (&bob, Code::Ok)] {
+        assert_eq!(secured.says(2, dialer).await, answer);
+    }
+    secured.cluster.run("user revoke bob").await.text();
+    assert_eq!(secured.says(2, &bob).await, REFUSED);
+}
+
+#[tokio::test]
+async fn a_node_that_has_no_map_yet_sends_the_clusters_users_elsewhere() {
+    let mut secured = Secured::start().await;
+    let ann = secured.add_user("ann --role read").await;
+    secured.cluster.kill(0..3);
+    secured.cluster.wipe(2);
+    secured.cluster.restart(2);
+    let is_listening = async || secured.says(2, &secured.anonymous()).await == REFUSED;
+    eventually("it listens", is_listening).await;
+    assert_eq!(secured.says(2, &ann).await, Code::Unavailable);
+    (0..2).for_each(|node| secured.cluster.restart(node));
+    assert_eq!(secured.first_says(2, &ann).await, Code::Ok);
+}
+
+#[tokio::test]
+async fn a_restore_brings_no_users_and_an_export_carries_them_with_their_revocations() {
+    let (old, new) = tokio::join!(Secured::start(), Secured::start());
+    let ann = old.cluster.run("user add ann --role read --max-rate 500").await.text();
+    old.cluster.run("user revoke writer").await.text();
+    let file = old.cluster.certs().join("access.toml");
+    old.cluster.run(&format!("user import {}", file.display())).await.text();
+    assert_eq!(old.listed("admin").await["kept_in"], "file");
+    old.cluster.cert("revoke reader").await;
+    eventually("the reload", async || old.all_logged("reloaded the users")).await;
+    assert!(old.all_say(&old.token(&old.reader), Code::Ok).await);
+    assert!(old.all_say(&old.token(&old.writer), REFUSED).await);
+
+    let (dir, backup) = new_directory();
+    let export = dir.path().join("users.toml");
+    old.cluster.run(&format!("backup {}", backup.display())).await.text();
+    new.cluster.run(&format!("restore {}", backup.display())).await.text();
+    assert!(new.all_say(&new.token(&ann), REFUSED).await);
+    assert!(new.all_say(&new.token(&new.writer), Code::Ok).await);
+
+    std::fs::write(&export, old.cluster.run("user export").await.text()).unwrap();
+    new.cluster.run(&format!("user import {}", export.display())).await.text();
+    assert!(new.all_say(&new.token(&ann), Code::Ok).await);
+    assert!(new.all_say(&new.token(&new.writer), REFUSED).await);
+    assert_eq!(new.listed("ann").await, old.listed("ann").await);
+}
+
+#[tokio::test]
+async fn a_cluster_that_trusts_everyone_takes_no_users() {
+    let (cluster, _) = crate::subscribe::one_node("").await;
+    cluster.run("user add mallory --role admin").await.fails(1, "not secured");
+}
+
+#[tokio::test]
+async fn a_promoted_region_has_the_users_and_the_revocations() {
+    let mut cluster = Cluster::with_one_seed(2, "memory = '256 MiB'");
+    cluster.secure().await;
+    cluster.set_flags(0, "--rack home");
+    cluster.set_flags(1, "--rack far");
+    cluster.restart(0);
+    let admin = format!(
+        "--tls-ca {0}/ca.crt --tls-cert {0}/client.admin.crt --tls-key {0}/client.admin.key",
+        cluster.certs().display()
+    );
+    run(&format!(
+        "init --shards 2 --nodes 1 --addr {} {admin} --timeout {PATIENCE:?}",
+        cluster.addr(0)
+    ))
+    .await
+    .text();
+    cluster.run("racks --standby far").await.text();
+    cluster.restart(1);
+    eventually("the far copies are whole", async || {
+        let status = cluster.status().await;
+        status.nodes.len() == 2 && status.moving == 0 && status.standby.unwrap().shards_behind == 0
+    })
+    .await;
+    let mut secured = Secured { cluster, reader: String::new(), writer: String::new() };
+    let (ann, bob) =
+        (secured.add_user("ann --role read").await, secured.add_user("bob --role read").await);
+    secured.cluster.run("user revoke ann").await.text();
+    secured.cluster.kill([0]);
+    let promote =
+        async || secured.cluster.run("promote --accept-data-loss").await.status == Some(0);
+    eventually("the region is promoted", promote).await;
+    assert_eq!([secured.says(1, &ann).await, secured.says(1, &bob).await], [REFUSED, Code::Ok]);
+}
