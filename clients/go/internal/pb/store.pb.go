@@ -282,7 +282,7 @@ type Error_Limit int32
 
 const (
 	Error_LIMIT_UNKNOWN     Error_Limit = 0
-	Error_LIMIT_REQUESTS    Error_Limit = 1  // The node's requests in flight, or this connection's share of them.
+	Error_LIMIT_REQUESTS    Error_Limit = 1  // The node's requests in flight, or this user's or connection's share of them.
 	Error_LIMIT_CONNECTIONS Error_Limit = 2  // Its memory for connections, calls and followers.
 	Error_LIMIT_BUFFERS     Error_Limit = 3  // Its memory for messages that are half sent, or not yet read.
 	Error_LIMIT_SHARD       Error_Limit = 4  // One shard's queue. Other shards are served.
@@ -293,6 +293,7 @@ const (
 	Error_LIMIT_EXPORTS     Error_Limit = 9  // Exports that run at once.
 	Error_LIMIT_DIRECTORY   Error_Limit = 10 // Changes that wait for the directory.
 	Error_LIMIT_CLIENT      Error_Limit = 11 // A client's own queue. No node sends it.
+	Error_LIMIT_QUOTA       Error_Limit = 12 // The calls that one node takes from this user in a second. Other users are served.
 )
 
 // Enum value maps for Error_Limit.
@@ -310,6 +311,7 @@ var (
 		9:  "LIMIT_EXPORTS",
 		10: "LIMIT_DIRECTORY",
 		11: "LIMIT_CLIENT",
+		12: "LIMIT_QUOTA",
 	}
 	Error_Limit_value = map[string]int32{
 		"LIMIT_UNKNOWN":     0,
@@ -324,6 +326,7 @@ var (
 		"LIMIT_EXPORTS":     9,
 		"LIMIT_DIRECTORY":   10,
 		"LIMIT_CLIENT":      11,
+		"LIMIT_QUOTA":       12,
 	}
 )
 
@@ -4396,7 +4399,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x10WriteManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\">\n" +
 	"\x0eWriteManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\x8f\t\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xa0\t\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -4440,7 +4443,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x06DENIED\x10\x0e\x12\x10\n" +
 	"\fUNKNOWN_NAME\x10\x11\x12\v\n" +
-	"\aRENAMED\x10\x12\"\xf6\x01\n" +
+	"\aRENAMED\x10\x12\"\x87\x02\n" +
 	"\x05Limit\x12\x11\n" +
 	"\rLIMIT_UNKNOWN\x10\x00\x12\x12\n" +
 	"\x0eLIMIT_REQUESTS\x10\x01\x12\x15\n" +
@@ -4454,7 +4457,8 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\rLIMIT_EXPORTS\x10\t\x12\x13\n" +
 	"\x0fLIMIT_DIRECTORY\x10\n" +
 	"\x12\x10\n" +
-	"\fLIMIT_CLIENT\x10\vB\a\n" +
+	"\fLIMIT_CLIENT\x10\v\x12\x0f\n" +
+	"\vLIMIT_QUOTA\x10\fB\a\n" +
 	"\x05_stepB\x0e\n" +
 	"\f_resume_from\"W\n" +
 	"\rStreamRequest\x12\x1d\n" +

@@ -150,6 +150,7 @@ class Error(_message.Message):
     LIMIT_EXPORTS: Error.Limit
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LIMIT_LARGE_READS: Error.Limit
+    LIMIT_QUOTA: Error.Limit
     LIMIT_REQUESTS: Error.Limit
     LIMIT_SHARD: Error.Limit
     LIMIT_STORAGE: Error.Limit
