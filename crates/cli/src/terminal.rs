@@ -30,9 +30,10 @@ pub fn escaped(bytes: &[u8]) -> String {
 /// Text of our own, which may quote users', and keeps its lines and columns. The escapes are JSON's,
 /// so JSON means the same afterwards.
 pub fn disarmed(text: String, stream: &impl IsTerminal) -> String {
-    if !stream.is_terminal() {
-        return text;
-    }
+    if stream.is_terminal() { always_disarmed(&text) } else { text }
+}
+
+pub fn always_disarmed(text: &str) -> String {
     text.chars().fold(String::new(), |mut safe, character| {
         match is_command(character) && !matches!(character, '\n' | '\t') {
             true => _ = write!(safe, "\\u{:04x}", u32::from(character)),

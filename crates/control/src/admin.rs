@@ -6,6 +6,7 @@ use bytes::Bytes;
 use flotilla_client::{Options, Sighting};
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_proto::v1::oversight_client::OversightClient;
 use flotilla_proto::v1::users_client::UsersClient;
 use flotilla_proto::{error_from_status, v1};
 use flotilla_security::{Channel, Dialer, names};
@@ -189,6 +190,11 @@ impl Admin {
         let list =
             |channel| async { UsersClient::new(channel).list_users(v1::ListUsersRequest {}).await };
         self.ask_with(&Attempts::default(), list).await
+    }
+
+    pub async fn audit(&self, wanted: &v1::AuditRequest) -> Result<v1::AuditReply, AdminError> {
+        let audit = |channel| async { OversightClient::new(channel).audit(wanted.clone()).await };
+        self.ask_with(&Attempts::default(), audit).await
     }
 
     /// Puts the newest format of the nodes in force, and returns it.

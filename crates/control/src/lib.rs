@@ -30,6 +30,7 @@ mod names;
 mod new_rack;
 mod one_cluster;
 mod outlook;
+mod oversight;
 mod overview;
 mod policy;
 mod purge;

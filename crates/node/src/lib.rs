@@ -12,6 +12,7 @@
 //! thread reports its sync. Start reading at `lifecycle`, and then `driver`.
 
 mod api;
+mod audit;
 mod config;
 mod driver;
 mod feed;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use flotilla_types::{Error, Role, User};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,15 @@ impl AccessFile {
     }
 }
 
+type Witness = fn(&Pass, Role, &[u8]);
+
+static ON_DENIAL: OnceLock<Witness> = OnceLock::new();
+
+/// From now on, `witness` is told of every [check](Pass::check) in this process that denies a call.
+pub fn on_denial(witness: Witness) {
+    _ = ON_DENIAL.set(witness);
+}
+
 /// What one credential allows, until a change of its user revokes it.
 #[derive(Debug)]
 pub struct Pass {
@@ -82,13 +91,23 @@ impl Pass {
         ANY.clone()
     }
 
+    /// For what a caller has asked to do.
     pub fn check(&self, role: Role, partition: &[u8]) -> Result<(), Error> {
         if self.is_revoked() {
             // The caller may have a new pass by now, so this is worth a retry.
             return Err(Error::NotLeader { leader: None });
         }
-        let covered = self.prefixes.iter().any(|prefix| partition.starts_with(prefix.as_bytes()));
-        if covered && self.role >= role { Ok(()) } else { Err(Error::Denied) }
+        if self.allows(role, partition) {
+            return Ok(());
+        }
+        ON_DENIAL.get().inspect(|witness| witness(self, role, partition));
+        Err(Error::Denied)
+    }
+
+    /// For choosing what to show a caller, whose call has been let in.
+    #[inline]
+    pub fn allows(&self, role: Role, partition: &[u8]) -> bool {
+        self.role >= role && self.prefixes.iter().any(|it| partition.starts_with(it.as_bytes()))
     }
 
     pub fn prefixes(&self) -> &[String] {

@@ -22,13 +22,13 @@ mod stream;
 mod tls;
 mod token;
 
-pub use access::{AccessFile, Pass};
+pub use access::{AccessFile, Pass, on_denial};
 pub use authority::Authority;
 pub use dialer::{Channel, Dialer, Liveness, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use flotilla_types::{Role, User};
 pub use policy::Need;
-pub use server::{Port, Security};
+pub use server::{Port, Security, is_bad_certificate};
 pub use stream::{Records, Session, Stream, Tls, cut_short, into_parts};
 pub use tls::{NODE_NAME, Peer, expiry, is_link};
 pub use token::Token;

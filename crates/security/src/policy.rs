@@ -41,6 +41,7 @@ impl Need {
                 | "Hold" | "Release" | "Rebalance" | "SetRacks",
             )
             | ("flotilla.v1.Users", "ChangeUsers" | "ListUsers")
+            | ("flotilla.v1.Oversight", "Audit")
             | ("flotilla.v1.Backup", "Export" | "ExportSince" | "Completed" | "Import") => {
                 Role::Admin
             }

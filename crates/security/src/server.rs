@@ -183,6 +183,12 @@ impl Security {
     }
 }
 
+/// Whether [`Security::accept`] failed because the client showed a certificate that is expired, or another authority's.
+pub fn is_bad_certificate(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+}
+
 fn read_tls_files(dir: &Path) -> Result<[File; 3], SetupError> {
     let read = |name| File::read(&dir.join(name));
     Ok([read(CA_CERT)?, read(NODE_CERT)?, read(NODE_KEY)?])

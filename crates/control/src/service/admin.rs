@@ -123,8 +123,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
                 Some(_) => HistoryLimit::User,
                 None => HistoryLimit::Cluster(self.0.settings.max_age_history_bytes),
             };
-            let is_theirs =
-                |prefix: &[u8]| user.is_none_or(|it| it.check(Role::Write, prefix).is_ok());
+            let is_theirs = |prefix: &[u8]| user.is_none_or(|it| it.allows(Role::Write, prefix));
             let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
             max_ages::submit_limited(&self.0, request.get_ref().clone(), limit, bytes_with).await?
         } else {

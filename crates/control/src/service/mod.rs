@@ -2,6 +2,7 @@
 
 mod admin;
 mod internal;
+mod oversight;
 mod users;
 
 use flotilla_proto::metadata::{check_pin, name_in};

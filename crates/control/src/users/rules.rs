@@ -12,7 +12,7 @@ use crate::wire;
 pub(crate) const MOST_BYTES: usize = 1 << 20;
 /// A revocation may go this far beyond, so that a full list does not keep anyone from being shut out.
 const SPARE_BYTES: usize = 256 << 10;
-const LONGEST_NAME: usize = 256;
+pub(crate) const LONGEST_NAME: usize = 256;
 
 /// Makes all of the changes, or returns why not.
 pub(crate) fn amend(users: &Users, change: &wire::UsersChange) -> Result<Users, String> {

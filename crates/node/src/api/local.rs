@@ -220,6 +220,14 @@ impl LocalNode for Local {
         self.0.sampler.sample(window).await
     }
 
+    async fn audit_lines(
+        &self,
+        wanted: v1::AuditRequest,
+        most_bytes: usize,
+    ) -> std::io::Result<(Vec<String>, bool)> {
+        tokio::task::spawn_blocking(move || crate::audit::read(&wanted, most_bytes)).await?
+    }
+
     fn activity(&self) -> Activity {
         Activity {
             uptime_micros: clock::moment().0,

@@ -11,6 +11,7 @@ pub mod local;
 pub mod rows;
 mod upstream;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -84,6 +85,8 @@ pub struct Context {
     pub pass: Option<Arc<Pass>>,
     /// Whose memory the call takes: its caller's, or that of the user for whom another node makes it.
     pub payer: Option<Arc<Pass>>,
+    /// The other end of its connection.
+    pub from: Option<IpAddr>,
 }
 
 impl Context {
@@ -101,6 +104,7 @@ pub struct Origin {
     pub buffers: Buffers,
     pub pass: Option<Arc<Pass>>,
     pub payer: Option<Arc<Pass>>,
+    pub from: Option<IpAddr>,
 }
 
 impl Origin {
@@ -193,7 +197,7 @@ impl Front {
     pub fn context_in_any_epoch(
         &self,
         headers: &MetadataMap,
-        Origin { account, buffers, pass, payer }: Origin,
+        Origin { account, buffers, pass, payer, from }: Origin,
     ) -> Result<(Context, Membership), Error> {
         let membership = self.membership()?;
         let name = CallerName::of(headers, &membership.map)?;
@@ -209,6 +213,7 @@ impl Front {
             fingerprint: headers.get(FINGERPRINT).and_then(|it| it.to_str().ok()?.parse().ok()),
             pass,
             payer,
+            from,
         };
         Ok((context, membership))
     }

@@ -77,9 +77,21 @@ impl Call {
     /// Every other call on a stream comes through here, whichever parser read it. The request that is
     /// authorised is the very value that becomes the call, so no other partition can be used.
     pub fn check(call: v1::Call, pass: Option<&Pass>, tokens: &TokenMap) -> Result<Call, Refusal> {
+        Call::check_and_show(call, pass, tokens, |_| ())
+    }
+
+    /// The same, where `witness` sees the request once it has been authorised.
+    #[inline]
+    pub fn check_and_show(
+        call: v1::Call,
+        pass: Option<&Pass>,
+        tokens: &TokenMap,
+        witness: impl FnOnce(&Request),
+    ) -> Result<Call, Refusal> {
         let tag = call.tag;
         let request = Request::try_from(call).map_err(|error| (tag, error))?;
         let request = confine(pass, request).map_err(|error| (tag, error))?;
+        witness(&request);
         Ok(Call::new(tag, request, tokens))
     }
 }

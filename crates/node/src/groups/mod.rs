@@ -74,7 +74,9 @@ impl Caller {
 
     pub async fn list(self, _: v1::ListGroupsRequest) -> Result<v1::ListGroupsReply, Error> {
         self.front.metrics.groups.look_again();
-        let may_see = |partition: &[u8]| self.check(Role::Read, partition).is_ok();
+        let may_see = |partition: &[u8]| {
+            self.context.pass.as_ref().is_none_or(|it| it.allows(Role::Read, partition))
+        };
         Ok(v1::ListGroupsReply { groups: store::list(&self.client().await?, may_see).await? })
     }
 

@@ -47,6 +47,7 @@ use crate::Config;
 use crate::api::http;
 use crate::api::local::{Local, Storage};
 use crate::api::{self, Front};
+use crate::audit;
 use crate::driver::HostHandle;
 use crate::driver::pools::Log;
 use crate::os::runtime::{self, Pause};
@@ -242,6 +243,7 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
     });
 
     node.config.report();
+    audit::start(&node.data_dir.disk.root().join("audit"), node.config.audit_size.as_u64());
     allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
     let (front, clients) = node.open(doors, pause, &control, security);
     control.confirm_seat().await?;
@@ -355,6 +357,7 @@ impl Node {
         if let Some(log) = self.log.get() {
             timeout(DRAIN, log.seal()).await.ok();
         }
+        timeout(DRAIN, tokio::task::spawn_blocking(audit::flush)).await.ok();
         tracing::info!("stopped");
     }
 }

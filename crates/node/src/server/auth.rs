@@ -5,6 +5,7 @@
 //! revoked, and a connection ends, with all that it holds, once any credential that it showed lapses.
 
 use std::io;
+use std::net::IpAddr;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,7 +18,9 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use flotilla_multiraft::admission::Admission;
 pub use flotilla_proto::metadata::RELAYED_FOR;
-use flotilla_security::{Need, Pass, Peer, Port, Role, Security, SetupError, Stream, expiry};
+use flotilla_security::{
+    Need, Pass, Peer, Port, Role, Security, SetupError, Stream, expiry, is_bad_certificate,
+};
 use flotilla_types::{Error, Share};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::service::{Service, service_fn};
@@ -29,6 +32,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use crate::audit;
 use crate::lifecycle::failure::Failure;
 use crate::server::limits::handshakes::Handshake;
 use crate::server::listener::OPENING;
@@ -83,8 +87,14 @@ pub async fn accept(
     port: Port,
     handshake: &Handshake,
 ) -> io::Result<(Stream, Peer)> {
+    let from = socket.peer_addr().ok().map(|it| it.ip());
+    let note_refusal = |error: &io::Error| {
+        if is_bad_certificate(error) {
+            audit::note_refusal("certificate", &Error::Unauthenticated, None, from);
+        }
+    };
     match Security::wants_tls(&socket).await? {
-        true => handshake.run(security.accept(socket, port)).await,
+        true => handshake.run(security.accept(socket, port)).await.inspect_err(note_refusal),
         false => Ok((Stream::Left(socket), Peer::Plaintext)),
     }
 }
@@ -93,14 +103,26 @@ pub async fn accept(
 pub struct Caller {
     security: Arc<Security>,
     peer: Peer,
+    from: Option<IpAddr>,
     certificate_expiry: Option<SystemTime>,
     /// Each that a call on this connection has been given.
     passes: Mutex<Vec<Arc<Pass>>>,
 }
 
 impl Caller {
-    pub fn new(security: Arc<Security>, peer: Peer, stream: &Stream) -> Caller {
-        Caller { security, peer, certificate_expiry: expiry(stream), passes: Mutex::default() }
+    pub fn new(
+        security: Arc<Security>,
+        peer: Peer,
+        stream: &Stream,
+        from: Option<IpAddr>,
+    ) -> Caller {
+        Caller {
+            security,
+            peer,
+            from,
+            certificate_expiry: expiry(stream),
+            passes: Mutex::default(),
+        }
     }
 
     /// Returns once the caller's certificate has expired, or a pass that it used has been revoked.
@@ -117,13 +139,24 @@ impl Caller {
         }
     }
 
-    /// Gives the request its pass, or refuses it before its body is read. Takes the token out of
-    /// the request, so that nothing behind this can log it or pass it on.
-    pub fn admit<B>(
+    /// As [`Self::admit`], for a gRPC call. A refusal goes into the audit log.
+    pub fn admit_call<B>(
         &self,
         need: Need,
         request: &mut Request<B>,
     ) -> Result<Option<Arc<Pass>>, Error> {
+        self.admit(need, request)
+            .inspect_err(|it| self.note_refusal(request.uri().path(), request, it))
+    }
+
+    fn note_refusal<B>(&self, action: &str, request: &Request<B>, error: &Error) {
+        let pass = self.security.admit(&self.peer, request.headers(), Need::Role(Role::Read));
+        audit::note_refusal(action, error, pass.ok().flatten().as_deref(), self.from);
+    }
+
+    /// Gives the request its pass, or refuses it before its body is read. Takes the token out of
+    /// the request, so that nothing behind this can log it or pass it on.
+    fn admit<B>(&self, need: Need, request: &mut Request<B>) -> Result<Option<Arc<Pass>>, Error> {
         let pass = self.security.admit(&self.peer, request.headers(), need)?;
         request.headers_mut().remove(header::AUTHORIZATION);
         if let Some(pass) = &pass {
@@ -193,19 +226,24 @@ pub async fn serve_http(
     security: Arc<Security>,
     handshake: &Handshake,
 ) -> io::Result<()> {
+    let from = socket.peer_addr().ok().map(|it| it.ip());
     let (stream, peer) =
         timeout(OPENING, accept(&security, socket, Port::Http, handshake)).await??;
     let (caller, router) =
-        (&Caller::new(security, peer, &stream), &TowerToHyperService::new(router));
+        (&Caller::new(security, peer, &stream, from), &TowerToHyperService::new(router));
     let service = service_fn(|mut request: Request<Incoming>| async move {
         match caller.admit(Need::of_http(request.method(), request.uri().path()), &mut request) {
             Ok(pass) => {
-                if pass.is_some_and(|pass| pass.covers_data(Role::Read)) {
+                if pass.as_ref().is_some_and(|pass| pass.covers_data(Role::Read)) {
                     handshake.vouch();
                 }
+                audit::note_http_call(&request, pass.as_deref(), from);
                 router.call(request).await
             }
-            Err(error) => Ok(refusal(&caller.peer, error)),
+            Err(error) => {
+                caller.note_refusal("http", &request, &error);
+                Ok(refusal(&caller.peer, error))
+            }
         }
     });
     let connection = crate::api::http::server().serve_connection(TokioIo::new(stream), service);

@@ -1,6 +1,7 @@
 //! One client's HTTP/2 connection. No call starts until it has shown its credentials and found room.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -24,6 +25,7 @@ use crate::api::grpc::framing::Messages;
 use crate::api::grpc::methods::{self, Method};
 use crate::api::rows::Terms;
 use crate::api::{FINGERPRINT, Front, Origin};
+use crate::audit::AuditedCall;
 use crate::server::auth::{Caller, RELAYED_FOR, Revocable};
 use crate::server::client::Client;
 use crate::server::grpc_rules;
@@ -193,7 +195,13 @@ impl Connection {
         let sheddable = Sheddable::of(path, pass.as_deref());
         let admitted =
             is_grpc.map_err(Refusal::Http).and(is_for_us).and(admitted.map_err(Refusal::Grpc));
-        let origin = Origin { account: self.account_of(payer.as_ref()), buffers, pass, payer };
+        let origin = Origin {
+            account: self.account_of(payer.as_ref()),
+            buffers,
+            pass,
+            payer,
+            from: self.from(),
+        };
         Checked { origin, sheddable, permit: admitted.map(|(_, permit)| permit) }
     }
 
@@ -207,9 +215,9 @@ impl Connection {
             false => self.slot.admit_another(context.payer.as_ref()),
         };
         permit.map_err(|error| {
-            let crate::api::Context { account, buffers, pass, payer, .. } = context.clone();
+            let crate::api::Context { account, buffers, pass, payer, from, .. } = context.clone();
             let refusal = Refusal::Grpc(error).into_response();
-            Origin { account, buffers, pass, payer }.refuse(refusal, Sheddable::Yes)
+            Origin { account, buffers, pass, payer, from }.refuse(refusal, Sheddable::Yes)
         })
     }
 
@@ -221,6 +229,10 @@ impl Connection {
     ) -> (Arc<Account>, Buffers, Option<Arc<Pass>>) {
         let payer = self.user_named(user).or(pass.clone());
         (self.account_of(payer.as_ref()), self.buffers.of(payer.as_ref()), payer)
+    }
+
+    fn from(&self) -> Option<IpAddr> {
+        self.addresses.remote_addr().map(|it| it.ip())
     }
 
     pub fn may_be_node(&self) -> bool {
@@ -257,9 +269,19 @@ impl Connection {
         origin: Origin,
     ) -> impl Future<Output = Response<Body>> {
         let Some(method) = Method::at(request.uri().path()) else {
+            let audited =
+                AuditedCall::of(request.uri().path(), origin.pass.as_deref(), origin.from);
             request.extensions_mut().insert(origin);
             request.extensions_mut().insert(self.addresses.clone());
-            return self.routes.call(request).map(|Ok(response)| response).left_future();
+            let request = request.map(Body::new).map(|body| match &audited {
+                Some(call) => call.watch(body),
+                None => body,
+            });
+            let answer = self.routes.call(request).map(|Ok(response)| {
+                audited.into_iter().for_each(|call| call.finish(response.headers()));
+                response
+            });
+            return answer.left_future();
         };
         let (head, body) = request.into_parts();
         let context = self.front.context_of(&MetadataMap::from_headers(head.headers), origin);
@@ -288,7 +310,7 @@ impl Connection {
         user: Option<&Arc<Pass>>,
     ) -> Result<(Option<Arc<Pass>>, Permit), Error> {
         let need = Need::of_grpc(request.uri().path());
-        let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit(need, request));
+        let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit_call(need, request));
         let is_unauthenticated = match &pass {
             Ok(Some(pass)) => !pass.covers_data(Role::Read),
             Ok(None) => need == Need::Nothing,

@@ -200,6 +200,7 @@ impl Listener {
                 false => Arrival::Client(Stream::Left(socket), None),
             });
         };
+        let from = socket.peer_addr().ok().map(|it| it.ip());
         let (stream, peer) = auth::accept(&security, socket, Port::Main, handshake).await?;
         if peer == Peer::Node {
             handshake.vouch();
@@ -208,7 +209,7 @@ impl Listener {
             (true, Peer::Node) => Ok(Arrival::Node(stream)),
             (true, _) => Err(io::Error::other("a link needs a node's certificate")),
             (false, peer) => {
-                let caller = Caller::new(security, peer, &stream);
+                let caller = Caller::new(security, peer, &stream, from);
                 Ok(Arrival::Client(stream, Some(caller)))
             }
         }

@@ -1,5 +1,6 @@
 //! The commands that read and write data.
 
+mod audit;
 mod batch;
 mod changes;
 mod follow;
@@ -60,6 +61,8 @@ pub enum Command {
     List(list::List),
     /// Show the busiest partitions
     Top(top::Top),
+    /// Show who has administered the cluster, dropped data or been refused
+    Audit(audit::Audit),
     /// Load records with their original times, and keys, from JSON lines
     Import(import::Import),
     /// Have records trimmed once they reach an age, in one log or in many
@@ -86,6 +89,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Replace(replace) => replace.run().await,
         Command::Drop(drop) => drop.run().await,
         Command::List(list) => list.run().await,
+        Command::Audit(audit) => audit.run().await,
         Command::Top(top) => top.run().await,
         Command::Import(import) => import.run().await,
         Command::MaxAge(max_age) => max_age.run().await,

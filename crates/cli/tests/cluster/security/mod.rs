@@ -1,5 +1,6 @@
 //! A secured cluster. Its nodes log at `debug`, so that a leak would show.
 
+mod audit;
 mod changes;
 mod groups;
 mod listings;

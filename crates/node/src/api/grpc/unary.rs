@@ -24,6 +24,7 @@ impl Front {
     ) -> Result<Response, Error> {
         // Before any forwarding, since the leader then sees only this node's certificate.
         let request = confine(context.pass.as_deref(), request)?;
+        crate::audit::note_write(context, &request);
         let tokens = membership.map.tokens();
         let first = Call::new(0, request.clone(), tokens);
         // A write may wait here for seconds, and is encoded again for each later attempt.

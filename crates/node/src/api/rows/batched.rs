@@ -166,7 +166,7 @@ impl Batched {
         &mut self,
         message: v1::StreamRequest,
         tokens: Result<TokenMap, Error>,
-        Context { account, pass, name, .. }: &Context,
+        context @ Context { account, pass, name, .. }: &Context,
         round: &mut Round,
     ) {
         let mut admitted = account.admit(Load::default()).expect("nothing always fits");
@@ -174,7 +174,8 @@ impl Batched {
             let tag = call.tag;
             account.check(Load::one(OVERHEAD_BYTES)).map_err(|limit| (tag, refuse(limit)))?;
             let tokens = tokens.as_ref().map_err(|error| (tag, error.clone()))?;
-            let call = Call::check(call, pass.as_deref(), tokens)?;
+            let audit = |request: &_| crate::audit::note_write(context, request);
+            let call = Call::check_and_show(call, pass.as_deref(), tokens, audit)?;
             name.check_shard(call.shard).map_err(|error| (tag, error))?;
             admitted.add(call.operation.cost()).map(|()| call).map_err(|limit| (tag, refuse(limit)))
         };

@@ -7,6 +7,7 @@
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
+//! audit/                  the audit log
 //! set-aside/              files that could not be read, until the node is whole again
 //! strays/                 others' files from wal/ and state/, while a new incarnation makes those anew
 //! ```

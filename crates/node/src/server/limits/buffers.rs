@@ -331,7 +331,7 @@ mod tests {
     fn every_public_methods_answers_can_be_refused_unless_they_are_outcomes_or_backups() {
         let kept = "Put Delete Increment Append Trim SetMaxAge Batch BatchIf Stream ChangeNodes SetMaxAges \
                     ConfirmMaxAges Purge GiveUpDamage FinalizeUpgrade Hold Release Export ExportSince Completed Import \
-                    WriteMany ResetGroup DeleteGroup Rebalance SetRacks";
+                    WriteMany ResetGroup DeleteGroup Rebalance SetRacks ChangeUsers ListUsers Audit";
         let schema: prost_types::FileDescriptorSet =
             prost::Message::decode(flotilla_proto::DESCRIPTOR_SET).unwrap();
         let public = schema.file.iter().filter(|it| it.package() == "flotilla.v1");
