@@ -28,6 +28,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("status", &["--addr k3f9-2xq7-m4hd@10.0.0.1:7400", "--json"]),
     ("top", &["--by deliveries", "--prefix room/ --limit 20 --json"]),
     ("audit", &["--since 1h", "--user chat --log data --limit 1000 --json"]),
+    ("slow", &["--over 100ms --since 10m", "--user chat --limit 200 --json"]),
     ("locate", &["lobby"]),
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
     ("resume", &["7"]),

@@ -7,6 +7,7 @@ import { build, condition, limitsOf, spoken } from "./node.js";
 import { refreshPanel } from "./panel.js";
 import { refreshPartitions } from "./partitions.js";
 import { leaderless, refusals } from "./refusals.js";
+import { refreshSlow } from "./slow.js";
 
 // With more nodes than this, each is a shaded tile instead of a card.
 const MOST_CARDS = 24;
@@ -52,6 +53,7 @@ async function refresh() {
   document.body.className = "";
   for (const draw of [drawHeader, drawCharts, drawNodes, drawShards, drawRefusals, drawCatchUp, drawEvents]) draw();
   refreshPartitions();
+  refreshSlow();
   refreshPanel(state, nodes);
 }
 
@@ -113,6 +115,10 @@ function drawCharts() {
     { name: "write p99", tone: "third", value: (point) => point.writes?.p99_ms },
     { name: "write p50", tone: "first", value: (point) => point.writes?.p50_ms },
     { name: "read p99", tone: "second", value: (point) => point.reads?.p99_ms },
+  ]));
+  show("failures", chart(state, "Failed calls", rough, [
+    { name: "failed/s", tone: "bad", value: (point) => point.failed_per_s },
+    { name: "refused as overloaded/s", tone: "warn", value: (point) => point.refused_per_s },
   ]));
   show("safety", chart(state, "Shard health", exact, [
     { name: "under-replicated", tone: "warn", value: (point) => point.under_replicated },
@@ -196,9 +202,9 @@ function drawShards() {
     html("li", {}, name(shard), chips(shard), shard.leader == null
       ? html("em", { class: "bad" }, "no leader")
       : html("small", {}, `led by ${shard.leader}`)));
-  const { under_replicated } = state.status;
-  const listed = under_replicated > risks.length ? `${risks.length} of ${exact(under_replicated)}` : "";
-  list("at-risk", "Shards at risk", listed, risks, "Every shard has all of its replicas.");
+  const { shards_at_risk } = state;
+  const listed = shards_at_risk > risks.length ? `the first ${risks.length} are listed` : "";
+  list("at-risk", shards_at_risk ? `${counted(shards_at_risk, "shard")} at risk` : "Shards at risk", listed, risks, "Every shard has all of its replicas.");
 
   const hot = state.hottest.map(([shard, load]) =>
     html("li", {}, name(shard), chips(shard),

@@ -34,6 +34,7 @@ pub struct State<'a> {
     /// What each means, by name.
     limits: BTreeMap<&'static str, &'static str>,
     at_risk: &'a [ShardSummary],
+    shards_at_risk: usize,
     hottest: &'a [(ShardSummary, u64)],
     trend: &'a VecDeque<Point>,
     /// The newest first.
@@ -46,6 +47,8 @@ struct Point {
     /// Unknown at the first survey after a gap.
     writes: Option<Flow>,
     reads: Option<Flow>,
+    refused_per_s: Option<u64>,
+    failed_per_s: Option<u64>,
     nodes_down: usize,
     leaderless: u32,
     under_replicated: u32,
@@ -85,11 +88,14 @@ impl History {
         let total = |flow: fn(&Rates) -> &Flow| {
             (!rates.is_empty()).then(|| Flow::total(rates.values().map(flow)))
         };
+        let sum = |of: fn(&Rates) -> u64| (!rates.is_empty()).then(|| rates.values().map(of).sum());
         self.trend.retain(|point| is_within(POINTS, point.at_ms));
         self.trend.push_back(Point {
             at_ms: now.0,
             writes: total(|it| &it.writes),
             reads: total(|it| &it.reads),
+            refused_per_s: sum(|it| it.refusals_per_s.values().sum()),
+            failed_per_s: sum(|it| it.failures_per_s),
             nodes_down: next.status.nodes.iter().filter(|node| !node.up).count(),
             leaderless: next.status.leaderless,
             under_replicated: next.status.under_replicated,
@@ -105,6 +111,7 @@ impl History {
             resident_bytes: memory.collect(),
             limits: Limit::ALL.map(|it| (it.name(), it.meaning())).into(),
             at_risk: &overview.at_risk,
+            shards_at_risk: overview.shards_at_risk,
             hottest: &overview.hottest,
             trend: &self.trend,
             events: &self.events,

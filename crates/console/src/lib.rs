@@ -23,7 +23,7 @@ use tokio::sync::Mutex;
 use crate::history::History;
 pub use crate::lookups::lookups;
 
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/console/style.css", "text/css", include_str!("../page/style.css")),
     ("/console/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
@@ -35,6 +35,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/console/panel.js", "text/javascript", include_str!("../page/panel.js")),
     ("/console/partitions.js", "text/javascript", include_str!("../page/partitions.js")),
     ("/console/refusals.js", "text/javascript", include_str!("../page/refusals.js")),
+    ("/console/slow.js", "text/javascript", include_str!("../page/slow.js")),
 ];
 
 /// The page may load nothing from anywhere else, and run no script that is not one of the files.

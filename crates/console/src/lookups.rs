@@ -1,4 +1,4 @@
-//! What each viewer asks for itself: the hot partitions that it may read, and one shard.
+//! What each viewer asks for itself: the hot partitions that it may read, the slow requests that it may see, and one shard.
 
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use flotilla_control::{Control, LocalNode};
 use flotilla_proto::v1::top_request::Order;
-use flotilla_proto::v1::{PartitionLoad, TopRequest};
+use flotilla_proto::v1::{ListSlowRequest, PartitionLoad, SlowRequest, TopRequest};
 use flotilla_security::Pass;
-use flotilla_types::ShardId;
+use flotilla_types::{RequestId, ShardId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -23,7 +23,8 @@ type Answer = Result<Response, (StatusCode, &'static str)>;
 
 /// On a secured node each request must carry its [`Pass`].
 pub fn lookups<L: LocalNode>(control: Control<L>) -> Router {
-    let router = Router::new().route("/console/top.json", get(top));
+    let router =
+        Router::new().route("/console/top.json", get(top)).route("/console/slow.json", get(slow));
     router.route("/console/shard.json", get(shard)).with_state(control)
 }
 
@@ -48,6 +49,23 @@ async fn top<L: LocalNode>(
         })
     };
     Ok(json(Vec::from_iter(reply.partitions.iter().map(row))))
+}
+
+async fn slow<L: LocalNode>(
+    State(control): State<Control<L>>,
+    pass: Option<Extension<Arc<Pass>>>,
+) -> Answer {
+    let wanted = ListSlowRequest { limit: LISTED, ..Default::default() };
+    let reply =
+        control.slow_requests(wanted, pass.as_ref().map(|it| &*it.0)).await.ok_or(NO_CLUSTER)?;
+    let row = |it: &SlowRequest| {
+        json!({
+            "time_ms": it.time_ms, "node": it.node, "user": it.user, "kind": it.kind(), "error": it.error,
+            "id": it.request_id[..].try_into().ok().map(|id| RequestId(id).to_string()),
+            "partition": it.partition.as_deref().map(String::from_utf8_lossy), "times_ms": it.times_in_ms(),
+        })
+    };
+    Ok(json(Vec::from_iter(reply.requests.iter().rev().map(row))))
 }
 
 #[derive(Deserialize)]

@@ -17,6 +17,7 @@ pub struct Rates {
     pub subscriptions_behind: u64,
     pub subscriptions_shed_per_s: u64,
     pub cores: f32,
+    pub failures_per_s: u64,
     /// By the name of each limit that was reached.
     pub refusals_per_s: BTreeMap<String, u64>,
 }
@@ -47,6 +48,7 @@ impl Rates {
         });
         Some(Rates {
             refusals_per_s: refusals.collect(),
+            failures_per_s: rare(after.failures.checked_sub(before.failures)?),
             writes: flow(&before.writes, &after.writes)?,
             reads: flow(&before.reads, &after.reads)?,
             deliveries: flow(&before.deliveries, &after.deliveries)?,

@@ -197,6 +197,15 @@ impl Admin {
         self.ask_with(&Attempts::default(), audit).await
     }
 
+    pub async fn slow(
+        &self,
+        wanted: &v1::ListSlowRequest,
+    ) -> Result<v1::ListSlowReply, AdminError> {
+        let list =
+            |channel| async { OversightClient::new(channel).list_slow(wanted.clone()).await };
+        self.ask_with(&Attempts::default(), list).await
+    }
+
     /// Puts the newest format of the nodes in force, and returns it.
     pub async fn finalize_upgrade(&self) -> Result<u32, AdminError> {
         let attempts = &Attempts::default();

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
-use flotilla_proto::v1::{AuditLine, AuditReply, AuditRequest};
+use flotilla_proto::v1::{
+    AuditLine, AuditReply, AuditRequest, ListSlowReply, ListSlowRequest, SlowRequest,
+};
+use flotilla_security::{Pass, Role};
 use tonic::Status;
 
 use crate::control::Shared;
 use crate::dial::{Client, call_every_node};
-use crate::{survey, wire};
+use crate::{Control, LocalNode, survey, wire};
 
 /// A node may have to read all of its audit log.
 const AUDIT_PATIENCE: Duration = Duration::from_secs(4);
@@ -20,6 +23,51 @@ const REPLY_BYTES: usize = 3 << 20;
 /// Of all the nodes' answers together.
 const GATHERED_BYTES: usize = 64 << 20;
 const LEAST_BYTES_PER_NODE: usize = 128 << 10;
+const SLOW_PATIENCE: Duration = Duration::from_secs(1);
+const DEFAULT_SLOW: u32 = 20;
+const MOST_SLOW: u32 = 1000;
+
+impl<L: LocalNode> Control<L> {
+    /// Among those that `pass` may see. `None` until this node is part of a cluster.
+    pub async fn slow_requests(
+        &self,
+        mut wanted: ListSlowRequest,
+        pass: Option<&Pass>,
+    ) -> Option<ListSlowReply> {
+        let (map, mut reply) = (self.0.in_good_standing()?.map, ListSlowReply::default());
+        let viewer = pass.filter(|pass| !pass.covers_data(Role::Admin));
+        let is_another =
+            viewer.is_some_and(|it| *wanted.user.get_or_insert(it.user.clone()) != it.user);
+        if is_another || wanted.user().len() > crate::users::rules::LONGEST_NAME {
+            return Some(reply);
+        }
+        self.0.slow_limiter.acquire(survey::interval(&map)).await;
+        let ask = |mut peer: Client, request| async move { peer.own_slow(request).await };
+        let dialer = &self.0.settings.dialer;
+        for (seat, answer) in
+            call_every_node(dialer, &map, SLOW_PATIENCE, wanted.clone(), ask).await
+        {
+            match answer {
+                Ok(own) => reply.requests.extend(
+                    own.requests.into_iter().map(|it| SlowRequest { node: seat.id.0, ..it }),
+                ),
+                Err(_) => reply.silent_nodes.push(seat.id.0),
+            }
+        }
+        Some(ListSlowReply { requests: pick_slow(reply.requests, &wanted), ..reply })
+    }
+}
+
+/// The latest that are wanted, oldest first.
+pub(crate) fn pick_slow(
+    mut requests: Vec<SlowRequest>,
+    wanted: &ListSlowRequest,
+) -> Vec<SlowRequest> {
+    requests.retain(|it| it.time_ms >= wanted.since_ms && it.total_micros() >= wanted.over_micros);
+    requests.sort_by_key(|it| it.time_ms);
+    let limit = if wanted.limit == 0 { DEFAULT_SLOW } else { wanted.limit.min(MOST_SLOW) };
+    requests.split_off(requests.len().saturating_sub(limit as usize))
+}
 
 pub(crate) async fn audit<L>(
     node: &Shared<L>,

@@ -9,7 +9,7 @@ use flotilla_types::{NodeId, ShardId};
 use crate::survey::{self, Snapshot};
 use crate::{Control, LocalNode, wire};
 
-/// The most shards in each list. The status has the full counts.
+/// The most shards in each list.
 const LISTED: usize = 8;
 
 #[derive(Clone, Default)]
@@ -21,6 +21,8 @@ pub struct Overview {
     pub activity: BTreeMap<NodeId, wire::Activity>,
     /// The leaderless come first.
     pub at_risk: Vec<ShardSummary>,
+    /// Those that are not listed count too.
+    pub shards_at_risk: usize,
     /// The busiest comes first.
     pub hottest: Vec<(ShardSummary, u64)>,
 }
@@ -60,6 +62,7 @@ impl Overview {
         let hottest = hottest(&Vec::from_iter(loads)).into_iter();
         Overview {
             surveyor: node,
+            shards_at_risk: at_risk.len(),
             at_risk: at_risk.into_iter().take(LISTED).map(summarise).collect(),
             hottest: hottest.map(|it| (summarise(ShardId(it.shard)), it.requests_per_s)).collect(),
             activity: (survey.reports.iter())

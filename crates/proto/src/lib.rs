@@ -15,6 +15,7 @@ mod reply_bytes;
 mod reply_parts;
 mod request;
 mod restoring;
+mod slow;
 mod subscribe;
 mod unary;
 mod users;

@@ -27,6 +27,7 @@ impl Need {
             | ("flotilla.v1.Subscriptions", "Subscribe")
             | ("flotilla.v1.Feed", "Changes" | "LedChanges")
             | ("flotilla.v1.Groups", "ListGroups")
+            | ("flotilla.v1.Oversight", "ListSlow")
             | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges" | "Top") => Role::Read,
             (
                 "flotilla.v1.Store",

@@ -38,6 +38,7 @@ async fn a_failover_can_be_watched_on_the_console() {
     page.await_text("#events", "changed leader").await;
     let blames_it = async || page.texts("#at-risk .chips .bad").await == ["3"; 8];
     eventually("each shard shows the replica that it lacks", blames_it).await;
+    page.await_text("#at-risk h2", "8 shards at risk").await;
     page.screenshot("console-failover").await;
 
     cluster.restart(2);
@@ -104,6 +105,9 @@ async fn three_hundred_nodes_fit_on_one_screen() {
     let url = format!("http://{}/", socket.local_addr().unwrap());
     let router = flotilla_console::router(survey);
     let router = router.route("/console/top.json", axum::routing::get(async || "[]"));
+    let slow = r#"[{"time_ms": 0, "node": 77, "user": "<b>ann</b>", "kind": "read", "error": "", "id": null,
+        "partition": "<i>lobby</i>", "times_ms": [310, 2, 0, 3, 305]}]"#;
+    let router = router.route("/console/slow.json", axum::routing::get(async move || slow));
     tokio::spawn(axum::serve(socket, router).into_future());
 
     let mut page = Browser::open(&url).await;
@@ -124,6 +128,10 @@ async fn three_hundred_nodes_fit_on_one_screen() {
     page.evaluate(point).await;
     page.await_text("#detail", "<b>7</b>:7400").await;
     page.await_text("#refusals", "too many reads wait for the disk: node 77").await;
+    page.await_text("#at-risk h2", "1,011 shards at risk").await;
+    page.await_text("#slow tr", "read by <b>ann</b> in <i>lobby</i> on node 77").await;
+    page.await_text("#slow td", "305 ms").await;
+    assert_eq!(page.texts("#failures .figures b").await, ["20", "300"]);
     page.assert_no_complaints();
     page.close().await;
 }
@@ -157,7 +165,11 @@ fn large_cluster(survey: u64) -> Overview {
         let uptime_micros = survey * 3_000_000;
         let refusals =
             (id == 77).then(|| ("cold_reads".into(), 900 * survey)).into_iter().collect();
-        (NodeId(id), Activity { uptime_micros, writes, reads, refusals, ..Default::default() })
+        let failures = if id == 40 { 60 * survey } else { 0 };
+        (
+            NodeId(id),
+            Activity { uptime_micros, writes, reads, refusals, failures, ..Default::default() },
+        )
     };
     let shard = |n: u32, first| ShardSummary {
         shard: 39_000 - 4_111 * n,
@@ -168,6 +180,7 @@ fn large_cluster(survey: u64) -> Overview {
         surveyor: NodeId(1),
         activity: nodes.iter().filter(|node| node.up).map(activity).collect(),
         at_risk: (0..8).map(|n| shard(n, 41)).collect(),
+        shards_at_risk: 1011,
         hottest: (1..9).map(|n| (shard(n, 77), 2400 / u64::from(n))).collect(),
         status: ClusterStatus {
             cluster: "5f1e0c9a77d2b340".into(),

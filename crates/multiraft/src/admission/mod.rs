@@ -428,6 +428,11 @@ impl Admitted {
         self.taken
     }
 
+    /// Empty if they are no user's, and `None` if they are exempt.
+    pub fn user_name(&self) -> Option<&str> {
+        Some(self.account.as_ref()?.user.as_ref().map_or("", |user| &user.name))
+    }
+
     fn user(&self) -> Option<&User> {
         self.account.as_ref()?.user.as_deref()
     }

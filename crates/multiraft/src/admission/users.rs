@@ -19,6 +19,7 @@ const PARTS_PER_CALL: i64 = 1000;
 pub(super) struct User {
     /// No other user of this node has had it.
     pub number: u64,
+    pub name: String,
     pub requests: Arc<Budget>,
     pub reads: [Arc<Budget>; 2],
     pub unary_writes: Arc<Budget>,
@@ -33,9 +34,10 @@ pub(super) struct User {
 }
 
 impl User {
-    fn new(number: u64, node: &Admission) -> User {
+    fn new(number: u64, name: &str, node: &Admission) -> User {
         User {
             number,
+            name: name.into(),
             requests: node.requests.share(HELD_PER_FREE),
             reads: node.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
             unary_writes: node.unary_writes.share(1),
@@ -109,7 +111,7 @@ impl Users {
     pub fn get_or_add(&mut self, name: &str, share: Share, node: &Admission) -> Arc<User> {
         let (user, _) = self.by_name.entry(name.into()).or_insert_with(|| {
             self.last_number += 1;
-            (Arc::new(User::new(self.last_number, node)), PRESENT_FOR)
+            (Arc::new(User::new(self.last_number, name, node)), PRESENT_FOR)
         });
         user.set_share(share);
         user.clone()

@@ -228,6 +228,10 @@ impl LocalNode for Local {
         tokio::task::spawn_blocking(move || crate::audit::read(&wanted, most_bytes)).await?
     }
 
+    fn slow_requests(&self, user: Option<&str>) -> Vec<v1::SlowRequest> {
+        self.0.slow.requests(user)
+    }
+
     fn activity(&self) -> Activity {
         Activity {
             uptime_micros: clock::moment().0,
@@ -238,6 +242,7 @@ impl LocalNode for Local {
             subscriptions: self.0.status().map_or(0, |it| it.counters.subscriptions),
             subscriptions_behind: self.0.subscriptions.joining.get() as u64,
             subscriptions_shed: self.0.subscriptions.refused.get(),
+            failures: self.0.latencies.failures.load(std::sync::atomic::Ordering::Relaxed),
             resident_bytes: process::resident_bytes().unwrap_or(0),
             refusals: (Refusals::so_far().by_limit().filter(|&(_, count)| count > 0))
                 .map(|(limit, count)| (limit.name().into(), count))

@@ -23,6 +23,7 @@ use super::tray::Post;
 use super::turnstile::Piece;
 use crate::os::clock;
 use crate::server::limits::refusals::{self, refuse};
+use crate::telemetry::slow::{Late, Notes, SLOW};
 
 /// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
 fn ticket_for(number: u64, charge: Charge, tag: u64) -> Ticket {
@@ -75,6 +76,7 @@ struct Entry {
     deadline: Moment,
     admitted: Admitted,
     submitted: Instant,
+    notes: Notes,
     /// Whether `replies` ends a write that has waited in the log.
     has_waited: bool,
     unanswered: usize,
@@ -107,10 +109,10 @@ impl Callers {
         let is_wanted = |it: &Requester| now < it.deadline && it.reply_to.strong_count() > 0;
         match submission {
             Submission::Checked(calls, requester) if is_wanted(&requester) => {
-                self.enter_calls(calls.into_iter().map(Ok), requester, submitted, &mut host)
+                self.enter_calls(calls.into_iter().map(Ok), requester, (submitted, now), &mut host)
             }
             Submission::Checked(calls, requester) => {
-                self.drop_calls(calls.iter().map(|call| call.tag), requester, submitted)
+                self.drop_calls(calls.iter().map(|call| call.tag), requester, (submitted, now))
             }
             Submission::Plain { message, tokens, parts } => {
                 for Part { requester, .. } in &parts {
@@ -123,8 +125,12 @@ impl Callers {
                     let check =
                         |call| Call::check_plain(message.parse(call), pass.as_deref(), &tokens);
                     cost += match is_wanted(&requester) {
-                        true => self.enter_calls(own.map(check), requester, submitted, &mut host),
-                        false => self.drop_calls(own.map(|call| call.tag()), requester, submitted),
+                        true => {
+                            self.enter_calls(own.map(check), requester, (submitted, now), &mut host)
+                        }
+                        false => {
+                            self.drop_calls(own.map(|call| call.tag()), requester, (submitted, now))
+                        }
                     };
                 }
                 cost
@@ -137,7 +143,7 @@ impl Callers {
         &mut self,
         calls: impl Iterator<Item = Result<Call, Refusal>>,
         Requester { admitted, deadline, reply_to: mailbox }: Requester,
-        submitted: Instant,
+        (submitted, now): (Instant, Moment),
         host: &mut impl FnMut(Request),
     ) -> usize {
         let number = self.next_number();
@@ -147,6 +153,7 @@ impl Callers {
             deadline,
             admitted,
             submitted,
+            notes: Notes::new(now),
             has_waited: false,
             unanswered: 0,
             replies,
@@ -162,6 +169,7 @@ impl Callers {
                 Ok((Call { tag, shard, operation }, charge)) => {
                     let ticket = ticket_for(number, charge, tag);
                     entry.unanswered += 1;
+                    entry.notes.add(tag, &operation);
                     total_bytes += charge.amount();
                     host(Request { ticket, shard, deadline, operation });
                 }
@@ -187,12 +195,12 @@ impl Callers {
         &mut self,
         tags: impl Iterator<Item = u64>,
         requester: Requester,
-        submitted: Instant,
+        (submitted, now): (Instant, Moment),
     ) -> usize {
         let late = Vec::from_iter(tags.map(|tag| Err((tag, Error::DeadlinePassed))));
         self.dropped += late.len() as u64;
         self.ledger.record_wait(&requester.admitted, submitted.elapsed());
-        self.enter_calls(late.into_iter(), requester, submitted, &mut drop);
+        self.enter_calls(late.into_iter(), requester, (submitted, now), &mut drop);
         0
     }
 
@@ -214,6 +222,7 @@ impl Callers {
         let outcome = moved.and_then(|charge| {
             entry.admitted.settle();
             self.turnstile.on_left(&mut entry.admitted, 1, clock::moment);
+            entry.notes.on_lookup(clock::moment);
             *ticket = ticket_for(number, charge, ticket.tag);
             // Refusing it once it has been read would cost as much as answering it.
             let is_wasted = charge.is_large_read()
@@ -269,14 +278,27 @@ impl Callers {
             (Instant::now(), Vec::new(), Post::for_callers(self.touched.len()));
         for number in self.touched.drain(..) {
             let Some(Entry {
-                mailbox, submitted, has_waited, unanswered, replies, admitted, ..
+                mailbox,
+                submitted,
+                has_waited,
+                unanswered,
+                replies,
+                admitted,
+                notes,
+                ..
             }) = self.entries.get_mut(&number)
             else {
                 continue;
             };
-            handle.latencies.record(replies, now - *submitted);
+            let took = now - *submitted;
+            handle.latencies.record(replies, took);
+            if took > SLOW
+                && let Some(user) = admitted.user_name()
+            {
+                handle.slow.offer(Late { user, notes, replies, took }, clock::moment());
+            }
             if std::mem::take(has_waited) {
-                self.ledger.record_wait(admitted, now - *submitted);
+                self.ledger.record_wait(admitted, took);
             }
             self.turnstile.on_left(admitted, replies.len(), clock::moment);
             admitted.settle();

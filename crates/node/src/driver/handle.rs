@@ -32,6 +32,7 @@ use crate::os::runtime::Pause;
 use crate::subscribe::metrics::SubscriptionMetrics;
 use crate::telemetry::latency::Latencies;
 use crate::telemetry::sampler::Sampler;
+use crate::telemetry::slow::SlowLog;
 use crate::transport::Established;
 
 /// No socket has this token, since node ids start at 1.
@@ -97,6 +98,7 @@ pub struct HostHandle {
     pub latencies: Latencies,
     pub subscriptions: SubscriptionMetrics,
     pub sampler: Sampler,
+    pub slow: SlowLog,
     /// Calls that never reached the host, because their time was up or their caller had left.
     pub dropped: AtomicU64,
     /// See [`Supervisor::gathering_period`].
@@ -123,6 +125,7 @@ impl HostHandle {
             alone_since: Mutex::default(),
             is_cut_off: AtomicBool::new(false),
             sampler: Sampler::default(),
+            slow: SlowLog::default(),
             latencies: Latencies::default(),
             subscriptions: SubscriptionMetrics::default(),
             gather_micros: AtomicU32::new(0),

@@ -166,6 +166,7 @@ impl LogThread {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
             self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
+            self.host.slow.on_sync(crate::os::clock::moment(), began.elapsed());
             self.host.input(Input::Synced(synced));
             let latency = began.elapsed();
             self.scheduler.on_sync(bytes, latency);

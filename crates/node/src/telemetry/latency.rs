@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Reply;
 use flotilla_proto::latency::{BUCKETS, bucket_of, upper_bound};
+use flotilla_types::Error;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
@@ -18,14 +19,36 @@ pub struct Latencies {
     pub reads: Histogram,
     /// Changes sent to subscribers, by how long the oldest of each message had waited.
     pub deliveries: Histogram,
+    /// How many have failed for want of a leader, a majority, time or space.
+    pub failures: AtomicU64,
 }
 
 impl Latencies {
     pub fn record(&self, replies: &[(u64, Reply)], took: Duration) {
         let count = |test: fn(&Reply) -> bool| replies.iter().filter(|it| test(&it.1)).count();
-        self.writes.add(count(|reply| matches!(reply, Reply::Written(_))) as u64, took);
-        self.reads.add(count(Reply::answers_a_read) as u64, took);
+        let (writes, reads) =
+            (count(|it| matches!(it, Reply::Written(_))), count(Reply::answers_a_read));
+        self.writes.add(writes as u64, took);
+        self.reads.add(reads as u64, took);
+        if writes + reads < replies.len() {
+            self.failures.fetch_add(count(is_failure) as u64, Relaxed);
+        }
     }
+}
+
+/// A redirect is none, nor is the caller's own mistake. Refusals are counted by their limits.
+fn is_failure(reply: &Reply) -> bool {
+    use Error::*;
+    let Reply::Failed(error) = reply else { return false };
+    matches!(
+        error,
+        NotLeader { leader: None }
+            | NoQuorum
+            | Unconfirmed { .. }
+            | DeadlinePassed
+            | Interrupted
+            | DiskFull
+    )
 }
 
 /// Unlike the library's, it takes many equal observations at once.

@@ -137,6 +137,7 @@ impl Exporter {
         out.counter("flotilla_overloaded", "Requests refused as overloaded, at any limit", refusals.total())?;
         out.refusals("flotilla_refusals", "The same, by the limit that was reached", refusals)?;
         out.counter("flotilla_audit_left_out", "Events that the audit log only counted, or could not write", crate::audit::left_out())?;
+        out.counter("flotilla_requests_failed", "Requests that failed here for want of a leader, a majority, time or space", self.host.latencies.failures.load(Relaxed))?;
         out.counter("flotilla_requests_dropped", "Requests dropped unread, because their time was up or their caller had left", self.host.dropped.load(Relaxed))?;
         out.gauge("flotilla_wait_limit_milliseconds", "Writes with a shorter timeout are taken only as fast as they can be answered in time; 0 if none are", self.admission.limits_waits_below().as_millis() as u64)?;
         out.add("flotilla_follows_refused", "Follows and subscriptions refused or ended because a node was overloaded, or their client was too slow", &own.subscriptions.refused)?;

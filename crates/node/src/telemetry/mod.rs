@@ -5,4 +5,5 @@ pub mod latency;
 pub mod loop_meter;
 pub mod metrics;
 pub mod sampler;
+pub mod slow;
 pub mod standing;

@@ -14,6 +14,7 @@ mod read_many;
 mod reads;
 mod removal;
 pub(super) mod show;
+mod slow;
 mod times;
 mod top;
 mod watch;
@@ -61,6 +62,8 @@ pub enum Command {
     List(list::List),
     /// Show the busiest partitions
     Top(top::Top),
+    /// Show recent slow requests, and where their time went
+    Slow(slow::Slow),
     /// Show who has administered the cluster, dropped data or been refused
     Audit(audit::Audit),
     /// Load records with their original times, and keys, from JSON lines
@@ -90,6 +93,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Drop(drop) => drop.run().await,
         Command::List(list) => list.run().await,
         Command::Audit(audit) => audit.run().await,
+        Command::Slow(slow) => slow.run().await,
         Command::Top(top) => top.run().await,
         Command::Import(import) => import.run().await,
         Command::MaxAge(max_age) => max_age.run().await,

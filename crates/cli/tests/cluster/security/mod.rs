@@ -9,6 +9,7 @@ mod refusals;
 mod restores;
 mod shares;
 mod sharing;
+mod slow;
 mod upkeep;
 mod users;
 mod watching;

@@ -60,7 +60,7 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     let mut allowed = vec!["Admin/Locate", "Admin/MaxAges", "Admin/Status", "Store/Follow"];
     allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
     allowed.extend(["Store/ListLogs", "Store/ListPartitions", "Store/ReadLog", "Store/ReadMany"]);
-    allowed.extend(["Store/ReverseScan", "Admin/Top"]);
+    allowed.extend(["Store/ReverseScan", "Admin/Top", "Oversight/ListSlow"]);
     allowed.extend([
         "Subscriptions/Subscribe",
         "Feed/Changes",
