@@ -16,7 +16,7 @@ from system import Figures
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Flotilla's threads. The first two use the sockets, and all others belong to the log or the engine.
 FRONT, LOOP, LOG, ENGINE = "front", "loop", "log", "engine"
-KINDS = {"front": FRONT, "host": LOOP, "log": LOG}
+KINDS = {"front": FRONT, "host": LOOP, "loop": LOOP, "log": LOG}
 SLOW_SHARE = 0.05  # Of the seconds.
 
 Counts = defaultdict[str, float]
