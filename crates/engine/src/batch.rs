@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use rangemap::RangeSet;
@@ -21,6 +22,8 @@ pub struct Batch<'a> {
     whole: Part,
     dropped: Vec<Range<Key>>,
     prepended: RangeSet<Key>,
+    /// By the family's prefix.
+    lifetimes: Vec<(u8, Duration)>,
 }
 
 /// Some of a batch's keys, which any thread may write. They count once it is [joined](Batch::join).
@@ -51,7 +54,7 @@ impl<'a> Batch<'a> {
     pub(crate) fn new(shared: &'a Shared) -> Batch<'a> {
         let _turn = shared.committing.lock();
         let base = shared.version();
-        let (outputs, runs, dropped, prepended) = Default::default();
+        let (outputs, runs, dropped, prepended, lifetimes) = Default::default();
         let whole = Part {
             context: shared.context.clone(),
             checkpoint: base.checkpoint + 1,
@@ -61,7 +64,7 @@ impl<'a> Batch<'a> {
             runs,
             written_bytes: 0,
         };
-        Batch { shared, _turn, whole, dropped, prepended }
+        Batch { shared, _turn, whole, dropped, prepended, lifetimes }
     }
 
     /// Sets a key, or with `None` deletes it. Each family's keys must come in order, and once each.
@@ -123,6 +126,12 @@ impl<'a> Batch<'a> {
         self.prepended.extend(Some(owned(range)).filter(|range| !range.is_empty()));
     }
 
+    /// Says that most of what it puts in a family will be garbage after so long. It is only a hint. If that is
+    /// soon, those runs are neither merged nor sealed meanwhile.
+    pub fn expect_lifetime(&mut self, prefix: u8, lifetime: Duration) {
+        self.lifetimes.push((prefix, lifetime));
+    }
+
     /// By its own puts, so far. The caller can pace itself by it.
     pub fn written_bytes(&self) -> u64 {
         self.whole.written_bytes
@@ -138,7 +147,15 @@ impl<'a> Batch<'a> {
         // The long sync, before anyone is kept waiting for the manifest.
         self.shared.context.storage.heap.sync()?;
         let prepends = |run: &Run| self.prepended.gaps(&run.keys).next().is_none();
-        let runs = runs.into_iter().map(|run| Arc::new(Run { prepends: prepends(&run), ..run }));
+        let now = self.shared.signals.now();
+        let life = |run: &Run| {
+            let (_, lifetime) = self.lifetimes.iter().find(|it| it.0 == run.keys.start[0])?;
+            Some(now..now.saturating_add(*lifetime))
+        };
+        let runs = runs.into_iter().map(|mut run| {
+            (run.prepends, run.life) = (prepends(&run), life(&run));
+            Arc::new(run)
+        });
         self.shared.commit(&self.dropped, &runs.collect::<Vec<_>>())
     }
 }

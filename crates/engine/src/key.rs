@@ -51,6 +51,12 @@ pub(crate) fn abbreviate(key: &[u8]) -> u128 {
     }))
 }
 
+/// Keys of one family whose ranks differ are in the order of their ranks.
+#[inline]
+pub(crate) fn rank_in_family(key: &[u8]) -> u64 {
+    (abbreviate(key) >> 56) as u64
+}
+
 pub(crate) fn borrowed(range: &Range<Key>) -> Range<&[u8]> {
     &range.start..&range.end
 }

@@ -75,6 +75,8 @@ pub struct Family {
     /// How many runs of like size are compacted into one. More means fewer rewrites, and more runs
     /// for a read to look in.
     pub fan_in: u32,
+    /// What merging a byte of it takes, where that of entries of some hundred bytes takes 1.
+    pub merge_cost: u32,
     /// Whether its blocks are compressed, where that saves a fifth.
     pub compressed: bool,
     /// Whether it is written twice, and so outlasts a bad block.
@@ -105,6 +107,7 @@ impl Family {
             group: Some(|key| key),
             block_bytes: 4 << 10,
             fan_in: 8,
+            merge_cost: 1,
             compressed: false,
             mirrored: false,
             overwrites: true,

@@ -44,6 +44,7 @@ pub(crate) struct Memo {
     /// Of its segments and chunks, of its filters, of those on the disk, of its stray chunks, and of its own.
     sizes: OnceLock<[u64; 5]>,
     pub due: OnceLock<Option<Due>>,
+    pub can_split: OnceLock<bool>,
     /// It has been found to hold nothing from before this epoch.
     clean_from: AtomicU32,
 }

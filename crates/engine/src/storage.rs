@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use flotilla_disk::{AlignedBuf, File, PAGE_BYTES, ReadBatch};
@@ -39,6 +39,8 @@ pub(crate) struct Storage {
     buffers: Arc<Mutex<Vec<AlignedBuf>>>,
     /// Each scan that has [`Windows`] holds a clone.
     pub long_scans: Arc<()>,
+    /// Whether the filters were too large for their memory, when they were last fitted to it.
+    pub has_paged_filters: AtomicBool,
     /// Starts anywhere, so that ids differ from those of earlier starts and of other stores.
     next_id: AtomicU64,
 }
@@ -86,6 +88,7 @@ impl Storage {
             metadata_bytes,
             buffers: Arc::default(),
             long_scans: Arc::default(),
+            has_paged_filters: false.into(),
             next_id: salt.into(),
         }
     }

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -225,7 +226,8 @@ impl Walk {
         let partition = &version.partitions[next];
         partition.check_not_lost(borrowed(&self.keys))?;
         self.runs = partition.candidates(borrowed(&self.keys), self.reach.probe());
-        if self.positions != (0..u64::MAX) {
+        // A whole log begins at 1, and searching the landmarks for it would rule out no run.
+        if self.positions.start > 1 || self.positions.end < u64::MAX {
             self.runs.retain(|run| {
                 let landmarks = partition.runs[*run].landmarks.as_ref();
                 landmarks.is_none_or(|it| it.may_hold(borrowed(&self.keys), &self.positions))
@@ -267,7 +269,10 @@ impl Walk {
         let stage = partition.confirm(&self.chosen, self.reach.probe(), reader)?;
         let is_wide = matches!(self.reach, Reach::Wide | Reach::Listing);
         let is_lookup = !is_wide && self.direction == Direction::Forward;
-        for run in self.chosen.drain(..).rev().filter(|_| is_lookup) {
+        // A filter that has yet to be loaded will soon cost no read, so that is no reason to merge.
+        let is_paged = reader.storage.has_paged_filters.load(Relaxed);
+        let is_read = |run: &usize| is_lookup && (is_paged || stage.contains(run));
+        for run in self.chosen.drain(..).rev().filter(is_read) {
             if std::mem::replace(&mut self.has_read, true) {
                 partition.runs[run].count_detour();
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode};
@@ -11,7 +12,7 @@ use flotilla_types::{FormatVersion, WallTime};
 
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
-use crate::keys::{self, Key, Space};
+use crate::keys::{self, Key, Parts, Space};
 use crate::max_ages::{Expiry, MaxAges};
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
@@ -27,6 +28,9 @@ use crate::{
 const LOOK_AHEAD: usize = 4;
 /// What the work for a shard counts as, besides its buffer's bytes.
 const SHARD_BYTES: usize = 256;
+/// A checkpoint's maximum age is judged by the first few entries of so many shards.
+const SAMPLED_SHARDS: usize = 64;
+const SAMPLED_ENTRIES: usize = 16;
 
 /// What one shard changed between two freezes.
 #[derive(Debug)]
@@ -132,6 +136,34 @@ impl Checkpoint {
     pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
         let tails = self.dropped_tails.iter().map(|replica| replica.keys(Space::Tails));
         self.dropped.iter().flat_map(|dropped| dropped.key_ranges()).chain(tails)
+    }
+
+    /// The age at which the rules will have removed about seven eighths of its records, if they ever do.
+    pub(crate) fn usual_max_age(&self) -> Option<Duration> {
+        if self.shards.iter().any(|it| it.buffer.installed) {
+            return None;
+        }
+        // Each with the bytes that it stands for.
+        let mut ages = Vec::new();
+        for Frozen { buffer, expiry, .. } in
+            self.shards.iter().step_by(self.shards.len() / SAMPLED_SHARDS + 1)
+        {
+            let sample = Vec::from_iter(buffer.entries().take(SAMPLED_ENTRIES));
+            let size_of = |it: &Entry| it.key.len() + it.value.map_or(0, <[u8]>::len);
+            let scale = buffer.bytes() / sample.iter().map(size_of).sum::<usize>().max(1);
+            for record in sample.iter().filter(|it| Space::of(it.key) == Some(Space::Records)) {
+                let log = expiry.max_ages.as_ref().zip(Parts::of(record.key).ok());
+                let age = log.and_then(|(rules, log)| rules.age_of(log.partition.name, log.name));
+                ages.push((age.unwrap_or(Duration::MAX), scale * size_of(record)));
+            }
+        }
+        ages.sort_unstable();
+        let mut left = ages.iter().map(|it| it.1).sum::<usize>() / 8 * 7;
+        let (age, _) = ages.into_iter().find(|&(_, bytes)| {
+            left = left.saturating_sub(bytes);
+            left == 0
+        })?;
+        Some(age).filter(|it| *it < Duration::MAX)
     }
 
     /// What was written beforehand. Several shards may share the same.

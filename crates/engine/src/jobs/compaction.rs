@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_types::codec::Malformed;
 use rangemap::RangeSet;
@@ -23,7 +24,7 @@ use crate::partition::Partition;
 use crate::run::{ReadAhead, Run};
 use crate::storage::Reader;
 use crate::store::Shared;
-use crate::{Direction, Error, Key, Result};
+use crate::{Direction, Error, Family, Key, Result};
 
 /// A step of small entries would otherwise hold its core for milliseconds.
 const STEP_ENTRIES: usize = 512;
@@ -35,9 +36,14 @@ pub(super) struct Compaction {
     /// With their chunks.
     input_bytes: u64,
     prepends: bool,
+    pub is_for_lookups: bool,
+    /// Of its output, which has one only if it is merged for lookups while all its inputs are expected to die.
+    life: Option<Range<Duration>>,
     /// The last checkpoint when it began.
     began_at: u64,
     merge: Merge,
+    /// How many it has merged.
+    pub entries: u64,
     rewriting: Rewriting,
     output: Output,
     lost: RangeSet<Key>,
@@ -47,14 +53,17 @@ pub(super) struct Compaction {
 
 impl Compaction {
     /// Nothing else may compact, split or join the partition that begins at `start` until this ends.
-    /// If `runs` are too many for one compaction, it takes the smallest stretch of them.
+    /// If `runs` are too many for one compaction, it takes the oldest stretch of them that is about as small as
+    /// any. Small runs that were left behind its output would join no tier until the next size's.
     pub fn new(shared: &Shared, start: &[u8], runs: Range<usize>) -> Compaction {
         let (version, most) = (shared.version(), shared.context.options.most_inputs());
         let all = &version.partitions[version.position(start)].runs;
         let len = runs.len().min(most);
-        let stretches = (runs.start..=runs.end - len).map(|first| first..first + len);
+        let mut stretches = (runs.start..=runs.end - len).map(|first| first..first + len);
         let bytes = |it: &Range<usize>| all[it.clone()].iter().map(|run| run.bytes).sum::<u64>();
-        Compaction::of_all(shared, start, stretches.min_by_key(bytes).expect("there is one"))
+        let least_bytes = stretches.clone().map(|it| bytes(&it)).min().unwrap_or(0);
+        let chosen = stretches.find(|it| bytes(it) <= least_bytes + least_bytes / 2);
+        Compaction::of_all(shared, start, chosen.expect("one is the smallest"))
     }
 
     fn of_all(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
@@ -91,8 +100,11 @@ impl Compaction {
             // Without groups, a join of partitions may yet put older neighbours beneath it.
             prepends: (inputs.start == 0 && family.group.is_some())
                 || partition.runs[inputs.clone()].iter().all(|run| run.prepends),
+            is_for_lookups: false,
+            life: None,
             began_at: version.checkpoint,
             merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
+            entries: 0,
             rewriting,
             inputs,
             output,
@@ -116,8 +128,14 @@ impl Compaction {
         (count > 0).then(|| Compaction { merge, ..Compaction::of_all(shared, start, 0..count) })
     }
 
-    pub fn with_heads_apart(mut self) -> Compaction {
-        self.output.keep_heads_apart();
+    pub fn for_lookups(mut self, partition: &Partition, family: &Family) -> Compaction {
+        self.is_for_lookups = true;
+        if self.inputs.start >= partition.runs.len() - policy::doomed(partition, family) {
+            self.life = partition.runs[self.inputs.end - 1].life.clone();
+            self.rewriting.seal_nothing();
+        } else {
+            self.output.keep_heads_apart();
+        }
         self
     }
 
@@ -132,6 +150,7 @@ impl Compaction {
             if reader.read_bytes > shared.context.options.segment_bytes as u64 / 4 {
                 break;
             }
+            self.entries += 1;
             match self.merge.advance(reader) {
                 Ok(true) => self.rewriting.push(&self.merge, reader, &mut self.output)?,
                 Ok(false) => {
@@ -161,7 +180,10 @@ impl Compaction {
 
     fn install(&mut self, shared: &Shared) -> Result<u64> {
         let (output, cuts) = self.output.finish(self.prepends)?;
-        let output: Vec<_> = output.into_iter().map(Arc::new).collect();
+        let output: Vec<_> = output
+            .into_iter()
+            .map(|run| Arc::new(Run { life: self.life.clone(), ..run }))
+            .collect();
         if output.iter().any(|run| run.keys.start < self.keys.start || self.keys.end < run.keys.end)
         {
             return Err(Malformed("a key is outside its partition").into());
@@ -181,9 +203,10 @@ impl Compaction {
                 "a partition was reshaped while it was compacted"
             );
             let lost = std::mem::take(&mut self.lost);
-            if freed > self.input_bytes / 2 {
+            let newest = &partition.runs[self.inputs.end - 1];
+            if freed > self.input_bytes / 2 && !policy::has_died(newest, &partition) {
                 let (family, now) = (shared.context.family(&partition), version.checkpoint);
-                let age = now - partition.runs[self.inputs.end - 1].checkpoint;
+                let age = now - newest.checkpoint;
                 partition.lifetime = policy::lifetime(partition.lifetime, age, now, family);
             }
             if self.output.is_bottom {

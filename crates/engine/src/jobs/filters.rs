@@ -2,6 +2,7 @@
 //! smallest filters save the most reads for their size. Those are the young runs'.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::partition::Partition;
 use crate::run::Filter;
@@ -35,6 +36,7 @@ pub(super) fn fit(shared: &Shared, version: &Version) -> (u64, Vec<Arc<Filter>>)
         }
     }
     shared.context.storage.lend_to_cache(budget.saturating_sub(total));
+    shared.context.storage.has_paged_filters.store(total > budget / 8 * 7, Relaxed);
     if has_evicted {
         refresh(shared);
     }

@@ -34,9 +34,23 @@ use crate::{Error, Result};
 pub struct Job {
     shared: Arc<Shared>,
     claim: Claim,
+    cause: Cause,
     /// `None` once it has ended.
     task: Option<Task>,
     outcome: Outcome,
+}
+
+/// Why a job was begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// A partition has too many runs, or enough to seal.
+    Runs,
+    /// Lookups have paid for a merge.
+    Lookups,
+    /// A survey, and the compaction that it may call for.
+    Garbage,
+    Purge,
+    Upkeep,
 }
 
 /// What one step did. The caller paces the job by it.
@@ -44,6 +58,8 @@ pub struct Job {
 pub struct Step {
     pub read_bytes: u64,
     pub written_bytes: u64,
+    /// Those that it merged or judged. Where they are small, they cost more than their bytes.
+    pub entries: u64,
     /// Given back to the file system.
     pub released_bytes: u64,
     pub is_last: bool,
@@ -69,7 +85,31 @@ enum Task {
     Wipe(u32),
 }
 
+impl Task {
+    fn cause(&self) -> Cause {
+        match self {
+            Task::Compact(compaction) if compaction.is_for_lookups => Cause::Lookups,
+            Task::Compact(_) => Cause::Runs,
+            Task::Survey { .. } => Cause::Garbage,
+            Task::Sift(_) | Task::Wipe(_) => Cause::Purge,
+            _ => Cause::Upkeep,
+        }
+    }
+}
+
 impl Job {
+    pub fn cause(&self) -> Cause {
+        self.cause
+    }
+
+    /// The prefix of the one that it works on, if any.
+    pub fn family(&self) -> Option<u8> {
+        match &self.claim {
+            Claim::Partition(start) => Some(start[0]),
+            Claim::Upkeep => None,
+        }
+    }
+
     /// A full disk only ends the job. After any other error the store must be opened again.
     pub fn step(&mut self) -> Result<Step> {
         let mut step = Step::default();
@@ -97,11 +137,12 @@ impl Job {
         let (shared, heap) = (&*self.shared, &self.shared.context.storage.heap);
         Ok(match task {
             Task::Compact(mut compaction) => {
-                let before = compaction.written_bytes();
+                let before = (compaction.written_bytes(), compaction.entries);
                 self.outcome.freed_bytes = compaction.step(shared, reader).inspect_err(|_| {
                     self.outcome.unreadable = compaction.unreadable.take();
                 })?;
-                step.written_bytes = compaction.written_bytes() - before;
+                step.written_bytes = compaction.written_bytes() - before.0;
+                step.entries = compaction.entries - before.1;
                 self.outcome.freed_bytes.is_none().then_some(Task::Compact(compaction))
             }
             Task::Survey { mut survey, least_share } => {
@@ -117,9 +158,10 @@ impl Job {
                     .map(|compaction| Task::Compact(Box::new(compaction)))
             }
             Task::Sift(mut sift) => {
-                let before = sift.written_bytes();
+                let before = (sift.written_bytes(), sift.entries);
                 let sifted = sift.step(shared, reader)?;
-                step.written_bytes = sift.written_bytes() - before;
+                step.written_bytes = sift.written_bytes() - before.0;
+                step.entries = sift.entries - before.1;
                 match sifted {
                     Sifted::NotYet => Some(Task::Sift(sift)),
                     Sifted::Done => None,

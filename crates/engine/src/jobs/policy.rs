@@ -68,8 +68,10 @@ fn find_due(partition: &Partition, family: &Family, options: &Options) -> Option
         let urgency = growth / (f64::from(fan_in) * jitter(runs.start));
         Due { runs, urgency }
     });
+    let lasting =
+        &survivors[..survivors.iter().take_while(|run| !has_died(run, partition)).count()];
     let best = tiers
-        .chain(due_for_sealing(survivors, partition.sealing_yield))
+        .chain(due_for_sealing(lasting, partition.sealing_yield))
         .max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
     match is_crowded {
         true => {
@@ -93,6 +95,22 @@ fn due_for_sealing(runs: &[Arc<Run>], last_yield: Option<f64>) -> Option<Due> {
     is_due.then_some(Due { runs: 0..runs.len(), urgency: 1.0 })
 }
 
+/// The same on a disk that is filling, where whatever sealing saves is wanted now. A store that has had too few
+/// checkpoints for any tier has sealed nothing yet. Returns the runs, and the bytes that have had no such merge.
+pub(super) fn worth_sealing_for_room(
+    partition: &Partition,
+    family: &Family,
+    options: &Options,
+) -> Option<(Range<usize>, u64)> {
+    family.sealing.filter(|it| it.compressed)?;
+    let runs = survivors(partition, family);
+    let (all_bytes, young_bytes) =
+        (runs.iter().map(|run| run.bytes).sum::<u64>(), young_bytes(runs));
+    let is_worth_it = young_bytes >= (all_bytes / 3).max(options.segment_bytes as u64 / 4)
+        && partition.sealing_yield.is_none_or(|it| it >= FULL_YIELD / 4.0);
+    is_worth_it.then_some((0..runs.len(), young_bytes))
+}
+
 /// Of a merge of the oldest `inputs`, whose output has `sealed_bytes`: how much the chunks grew, for each byte that
 /// the young runs brought. Records that are trimmed or expire as fast as they come make that nothing.
 pub(super) fn sealing_yield(inputs: &[Arc<Run>], sealed_bytes: u64) -> Option<f64> {
@@ -103,6 +121,22 @@ pub(super) fn sealing_yield(inputs: &[Arc<Run>], sealed_bytes: u64) -> Option<f6
 /// In the segments of all but the oldest run. Heads were cut from an old run, and are not young.
 fn young_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().skip(1).filter(|run| !run.has_heads).map(|run| run.bytes).sum()
+}
+
+/// Whether its expected life was over when the newest of the partition's runs was committed.
+pub(super) fn has_died(run: &Run, partition: &Partition) -> bool {
+    let newest = partition.runs.last().and_then(|it| it.life.as_ref());
+    run.life.as_ref().zip(newest).is_some_and(|(own, newest)| own.end <= newest.start)
+}
+
+/// How many of the newest runs are expected to be garbage before there are too many of them.
+pub(super) fn doomed(partition: &Partition, family: &Family) -> usize {
+    let alive = partition.runs.iter().rev().take_while(|run| !has_died(run, partition));
+    let lives = Vec::from_iter(alive.map_while(|run| run.life.as_ref()));
+    let [newest, .., oldest] = lives[..] else { return 0 };
+    let period = newest.start.saturating_sub(oldest.start) / (lives.len() as u32 - 1);
+    let is_short = newest.end - newest.start <= period * MOST_RUNS as u32 * family.fan_in;
+    if is_short { lives.len() } else { 0 }
 }
 
 /// The newest runs, if lookups have paid for merging them, and by how many bytes they have overpaid.
@@ -116,16 +150,21 @@ pub(super) fn paid_for(
     options: &Options,
     detour_bytes: u64,
 ) -> Option<(Range<usize>, i64)> {
-    let runs = survivors(partition, family);
-    let cost = |run: &Run| run.bytes.max(least_run_bytes(options)) as i64;
-    let surpluses = runs.iter().enumerate().rev().scan(0, |surplus, (first, run)| {
-        // The newest one's were made after runs that are not among these.
-        let counts = first + 1 < runs.len() || partition.runs.len() == 1;
-        let detours = if counts { run.detours.load(Relaxed) } else { 0 };
-        *surplus += (detours * detour_bytes) as i64 - cost(run);
-        Some((first..runs.len(), *surplus))
-    });
-    surpluses.max_by_key(|it| it.1).filter(|it| it.1 > 0)
+    let cost =
+        |run: &Run| (run.bytes.max(least_run_bytes(options)) * u64::from(family.merge_cost)) as i64;
+    let surpluses = |runs: Range<usize>| {
+        runs.clone().rev().scan(0, move |surplus, first| {
+            // The newest one's were made after runs that are not among these.
+            let counts = first + 1 < runs.end || partition.runs.len() == 1;
+            let detours = if counts { partition.runs[first].detours.load(Relaxed) } else { 0 };
+            *surplus += (detours * detour_bytes) as i64 - cost(&partition.runs[first]);
+            Some((first..runs.end, *surplus))
+        })
+    };
+    // Doomed runs are merged only with each other, so that they still go together.
+    let (survivors, all) = (survivors(partition, family).len(), partition.runs.len());
+    let both = surpluses(0..survivors).chain(surpluses(all - doomed(partition, family)..all));
+    both.max_by_key(|it| it.1).filter(|it| it.1 > 0)
 }
 
 /// Below some size, rewriting a run costs next to nothing, so all such runs count as equal.
@@ -133,13 +172,14 @@ fn least_run_bytes(options: &Options) -> u64 {
     options.segment_bytes as u64 / 32
 }
 
-/// The runs that are worth merging. The younger ones are expected to die as they are, as those
-/// before them did. Merging them would waste a rewrite, and tie garbage to live data.
+/// The runs that are worth merging. The younger ones are expected to die as they are, since their commits
+/// said so or those before them did. Merging them would waste a rewrite, and tie garbage to live data.
 fn survivors<'a>(partition: &'a Partition, family: &Family) -> &'a [Arc<Run>] {
     let now = partition.runs.last().map_or(0, |run| run.checkpoint);
     let is_recent = |it: &Lifetime| now <= it.seen_at + it.checkpoints + u64::from(family.fan_in);
     let lifetime = partition.lifetime.filter(is_recent).map_or(0, |it| it.checkpoints);
-    &partition.runs[..partition.runs.partition_point(|run| run.checkpoint + lifetime <= now)]
+    let runs = &partition.runs[..partition.runs.len() - doomed(partition, family)];
+    &runs[..runs.partition_point(|run| run.checkpoint + lifetime <= now)]
 }
 
 /// What to expect, now that runs of `age` checkpoints were mostly garbage. Waiting for a long

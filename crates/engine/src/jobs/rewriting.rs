@@ -94,6 +94,11 @@ impl Rewriting {
         }
     }
 
+    /// For records that will soon be garbage.
+    pub fn seal_nothing(&mut self) {
+        self.shelving.iter_mut().for_each(|it| it.may_seal = false);
+    }
+
     /// Call at each step. A rewriter's snapshot keeps every run of its time from being freed.
     pub fn judge_by(
         &mut self,

@@ -11,7 +11,7 @@ pub(super) struct Shelving {
     sealer: Box<dyn Sealer>,
     sealing: Sealing,
     /// If not, only a chunk that has been opened is sealed, since that shows its format to be in force.
-    may_seal: bool,
+    pub may_seal: bool,
     press: Press,
 }
 

@@ -35,6 +35,8 @@ pub(super) struct Sift {
     pub partition: Arc<Partition>,
     epoch: u32,
     stage: Stage,
+    /// How many it has judged or rewritten.
+    pub entries: u64,
     rewriting: Rewriting,
     /// The segments that have yet to be rewritten, and whether a later run has any of their keys.
     soiled: BTreeMap<Place, bool>,
@@ -82,6 +84,7 @@ impl Sift {
             partition: partition.clone(),
             epoch,
             stage: Stage::Hidden((0, 0)),
+            entries: 0,
             rewriting: Rewriting::new(shared, family, partition.lost.clone(), Inputs::Other, epoch),
             soiled: BTreeMap::new(),
             soiled_bytes: 0,
@@ -110,6 +113,7 @@ impl Sift {
                 break;
             }
             self.rewriting.judge_by(&snapshot, shared, &mut self.writer)?;
+            self.entries += 1;
             match self.advance(shared, reader) {
                 Err(Error::Damaged(_)) => return Ok(Sifted::NeedsCompaction),
                 outcome => outcome?,

@@ -16,6 +16,8 @@ use crate::version::Version;
 pub(crate) struct Signals {
     pub(super) garbage_bytes: AtomicU64,
     pub(super) filter_bytes: AtomicU64,
+    /// When a job was last asked for.
+    pub(super) now_ms: AtomicU64,
     /// Of the newest version, and worked out by whoever made it.
     totals: Mutex<Totals>,
     /// Oldest first.
@@ -47,6 +49,11 @@ impl Signals {
         *self.has_kept_unjudged.lock() = false;
         let epoch = heap.advance_epoch();
         self.purges.lock().push(Purge { epoch, within, began: None });
+    }
+
+    /// It is up to a second behind.
+    pub fn now(&self) -> Duration {
+        Duration::from_millis(self.now_ms.load(Relaxed))
     }
 
     pub fn note_unjudged(&self) {

@@ -14,6 +14,7 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use flotilla_types::codec::Malformed;
 
@@ -27,7 +28,7 @@ pub(crate) use self::segment::Segment;
 pub(crate) use self::writer::{RunWriter, Stretch};
 use crate::blob::Blob;
 use crate::chunks::{Holds, Pointer, Sealed};
-use crate::key::{borrowed, intersection, owned};
+use crate::key::{borrowed, intersection, owned, rank_in_family};
 use crate::storage::Reader;
 use crate::{Key, Result};
 
@@ -38,11 +39,15 @@ pub(crate) struct Run {
     /// Its first and last segments may hold other keys too, which are not its own.
     pub keys: Range<Key>,
     pub segments: Vec<Arc<Segment>>,
+    /// The [rank](rank_in_family) of each one's end, so that a search visits none but the one it finds.
+    pub ends: Box<[u64]>,
     pub filter: Option<Arc<Filter>>,
     /// Within each group, its keys come before those of every older run.
     pub prepends: bool,
     /// It has the [heads](crate::Family::head_bytes) of its groups. A restart forgets that.
     pub has_heads: bool,
+    /// From its commit until most of it is [expected](crate::Batch::expect_lifetime) to be garbage. A restart forgets it.
+    pub life: Option<Range<Duration>>,
     /// The latest of its entries', if its family dates them.
     pub date: Option<u64>,
     pub landmarks: Option<Landmarks>,
@@ -67,10 +72,12 @@ impl Run {
         Run {
             checkpoint,
             keys,
+            ends: segments.iter().map(|segment| rank_in_family(&segment.keys.end)).collect(),
             segments,
             filter,
             prepends: false,
             has_heads: false,
+            life: None,
             date: None,
             landmarks: None,
             bytes,
@@ -100,6 +107,7 @@ impl Run {
         Arc::new(Run {
             prepends: self.prepends,
             has_heads: self.has_heads,
+            life: self.life.clone(),
             date: self.date,
             landmarks,
             detours,
@@ -141,14 +149,32 @@ impl Run {
     }
 
     pub fn segments_within(&self, range: Range<&[u8]>) -> Range<usize> {
-        let first = self.segments.partition_point(|segment| &segment.keys.end[..] <= range.start);
-        let later = self.segments[first..].iter();
-        first..first + later.take_while(|segment| &segment.keys.start[..] < range.end).count()
+        let first = self.first_ending_after(range.start);
+        let mut end = first;
+        for segment in self.segments[first..].iter().take_while(|it| &it.keys.start[..] < range.end)
+        {
+            end += 1;
+            if range.end <= &segment.keys.end[..] {
+                break;
+            }
+        }
+        first..end
+    }
+
+    fn first_ending_after(&self, key: &[u8]) -> usize {
+        let has_passed = |segment: &Arc<Segment>| &segment.keys.end[..] <= key;
+        if key.first() != self.keys.start.first() {
+            return self.segments.partition_point(has_passed);
+        }
+        let rank = rank_in_family(key);
+        let first = self.ends.partition_point(|end| *end < rank);
+        let ties = self.ends[first..].partition_point(|end| *end == rank);
+        first + self.segments[first..first + ties].partition_point(has_passed)
     }
 
     /// The number of the segment that holds `key`, which has been read from this run.
     pub fn segment_of(&self, key: &[u8]) -> Result<usize, Malformed> {
-        let number = self.segments.partition_point(|segment| &segment.keys.end[..] <= key);
+        let number = self.first_ending_after(key);
         (number < self.segments.len()).then_some(number).ok_or(Malformed("a key is beyond its run"))
     }
 

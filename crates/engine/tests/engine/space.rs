@@ -76,6 +76,20 @@ fn runs_that_die_young_are_not_merged_first() {
 }
 
 #[test]
+fn a_tier_of_more_runs_than_one_compaction_takes_leaves_none_behind_its_output() {
+    let options = Options { partition_bytes: 1 << 30..=1 << 30, ..appending(40, None) };
+    let mut rig = Rig::open_with(Arc::new(SimDisk::new(1)), options).unwrap();
+    for round in 0..200 {
+        // The later ones are a little smaller.
+        let numbers = round * 100..round * 100 + 40 - round / 50;
+        rig.commit(&[], &puts(EXPIRING, numbers, &[1; VALUE_BYTES])).unwrap();
+        rig.idle(1);
+    }
+    let most_runs = rig.store.stats().most_runs;
+    assert!(most_runs <= 200 / 24 + 50, "{most_runs}");
+}
+
+#[test]
 fn a_run_whose_dates_have_all_passed_is_dropped_unread_even_after_a_restart() {
     let disk = Arc::new(SimDisk::new(1));
     let open = || Rig::open_with(disk.clone(), appending(32, Some(date))).unwrap();

@@ -7,9 +7,14 @@
 //! those are read. `--max-age 120` makes it `chat-steady`. With `--erasures` it ends by measuring the history:
 //!
 //! `... --rooms 10000 --offset 4 --fill 2000 --skewed-fill --text FILE --seconds 0 --erasures 3000`
+//!
+//! This is `fleet` at a quarter of its size:
+//!
+//! `... --rooms 250000 --offset 10 --shards 100 --memory-mib 256 --history 200 --max-age 120 --rate 18000 --reads-per-write 3`
 
 mod history;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +23,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
 use flotilla_disk::{ReadMethod, RealDisk};
+use flotilla_engine::Cause;
 use flotilla_shard::{
     Applied, Batcher, Checkpoint, Command, Engine, Lookup, Read, RowCache, RunsEngine, RunsOptions,
     Shard, Slot, Stamp, View,
@@ -37,6 +43,11 @@ use self::history::io_counter;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const LOG: Bytes = Bytes::from_static(b"messages");
+/// It never expires.
+const HISTORY: Bytes = Bytes::from_static(b"history");
+/// One room in so many has one, and is given so many records at a time.
+const HISTORY_EVERY: u64 = 10;
+const HISTORY_BATCH: u64 = 20;
 const CURSORS: u64 = 16;
 /// At the usual rate, a turn has as many calls as that of a node under ten times the load.
 const TURN_MS: u64 = 20;
@@ -58,6 +69,10 @@ struct Args {
     /// The fill has the traffic's own skew, so that most rooms get few records or none.
     #[arg(long)]
     skewed_fill: bool,
+    /// As `fleet` does, first gives every room its cursors and a tenth of them so many old records. One read in
+    /// 50 is then of the latest page of those, and one in 500 of an older page.
+    #[arg(long, default_value_t = 0)]
+    history: u64,
     /// Writes in a simulated second.
     #[arg(long, default_value_t = 12_000)]
     rate: u64,
@@ -74,6 +89,9 @@ struct Args {
     /// Shared out as in a node.
     #[arg(long, default_value_t = 200)]
     memory_mib: usize,
+    /// The row cache's share of that.
+    #[arg(long, default_value_t = 40)]
+    rows_percent: usize,
     /// The merging that one read saved is worth, in place of the engine's own figure.
     #[arg(long)]
     detour_kib: Option<u64>,
@@ -89,6 +107,9 @@ struct Args {
     /// In the end, measures old pages, snapshots, and a purge after so many erasures.
     #[arg(long)]
     erasures: Option<usize>,
+    /// After each line, lists the jobs by their family and cause.
+    #[arg(long)]
+    jobs: bool,
 }
 
 /// Of some kind of work, since the last line of the table.
@@ -96,6 +117,7 @@ struct Args {
 struct Cost {
     count: u64,
     reads: u64,
+    read_bytes: u64,
     written_bytes: u64,
     cpu_s: f64,
 }
@@ -107,8 +129,9 @@ struct Costs {
     queries: u64,
     gets: Cost,
     latest: Cost,
+    pages: Cost,
     checkpoints: Cost,
-    jobs: Cost,
+    jobs: BTreeMap<(Option<u8>, Cause), Cost>,
 }
 
 struct Node {
@@ -134,15 +157,15 @@ fn main() -> Result<()> {
     let directory = tempfile::tempdir_in(&args.dir)?;
     let mut node = Node::new(&args, RealDisk::new(directory.path())?)?;
     println!(
-        "seconds  missed | get: reads, us | latest ten: reads, us | for a write, us: lookups, \
-         checkpoints, jobs | written for a byte: checkpoints, jobs | runs: most, all | MB"
+        "seconds missed, % of reads | get: reads, us | latest ten: reads, us | history: reads, us | \
+         for a write, us: lookups, checkpoints, jobs | written for a byte: checkpoints, jobs | runs: most, all | MB"
     );
     node.fill(&args)?;
     let began_ms = node.now_ms;
     while node.now_ms < began_ms + args.seconds * 1000 {
         node.turn(&args)?;
         if (node.now_ms - began_ms).is_multiple_of(args.every * 1000) {
-            node.report(&((node.now_ms - began_ms) / 1000).to_string());
+            node.report(&args, &((node.now_ms - began_ms) / 1000).to_string());
         }
     }
     args.erasures.map_or(Ok(()), |count| node.measure_history(&args, count))
@@ -159,7 +182,7 @@ impl Node {
         engine.store().allow_format(FormatVersion(args.format));
         let text = args.text.iter().map(std::fs::read_to_string).collect::<Result<String, _>>()?;
         let (rows, mut random) =
-            (RowCache::new(memory_bytes / 5 * 2, 1), SmallRng::seed_from_u64(1));
+            (RowCache::new(memory_bytes / 100 * args.rows_percent, 1), SmallRng::seed_from_u64(1));
         let mut node = Node {
             view: rows.in_front_of(engine.view()),
             engine,
@@ -186,7 +209,16 @@ impl Node {
     }
 
     fn fill(&mut self, args: &Args) -> Result<()> {
-        let puts = if args.fill > 0 { args.rooms * CURSORS } else { 0 };
+        for _ in 0..args.history / HISTORY_BATCH {
+            for room in (0..args.rooms).step_by(HISTORY_EVERY as usize) {
+                let batch = (0..HISTORY_BATCH).map(|_| self.append_to(HISTORY, room)).collect();
+                self.write_all(room, batch)?;
+                if room.is_multiple_of(50 * HISTORY_EVERY) {
+                    self.pass_time()?;
+                }
+            }
+        }
+        let puts = if args.fill + args.history > 0 { args.rooms * CURSORS } else { 0 };
         for number in 0..puts + args.rooms * args.fill {
             let room = match (number < puts, args.skewed_fill) {
                 (true, _) => number / CURSORS,
@@ -200,39 +232,55 @@ impl Node {
                 self.pass_time()?;
             }
         }
-        self.report("fill");
+        self.report(args, "fill");
         Ok(())
     }
 
     fn turn(&mut self, args: &Args) -> Result<()> {
-        let (writes, mut lookups) = (args.rate * TURN_MS / 1000, [Vec::new(), Vec::new()]);
+        let (writes, mut lookups) = (args.rate * TURN_MS / 1000, [(); 3].map(|()| Vec::new()));
         for _ in 0..writes {
             let (room, cursor) = (self.skewed_room(args), self.random.random_range(0..CURSORS));
             let mutation = if self.random.random() { self.append(room) } else { self.put(cursor) };
             self.write(room, mutation)?;
         }
         for _ in 0..writes * args.reads_per_write {
-            let room = self.skewed_room(args);
-            let (shard, partition) = self.place(room);
-            let is_latest = self.random.random_bool(0.2);
-            let query = match is_latest {
-                true => Query::Read { partition, log: LOG, range: LogRange::LATEST, limit: 10 },
-                false => {
-                    Query::Get { partition, key: cursor(self.random.random_range(0..CURSORS)) }
-                }
-            };
+            let (kind, shard, query) = self.query(args);
             if shard.is_multiple_of(3) {
                 self.costs.queries += 1;
                 if let Read::Deferred(lookup) = self.shards[shard].0.read(query, &self.view)? {
-                    lookups[usize::from(is_latest)].push(((), lookup));
+                    lookups[kind].push(((), lookup));
                 }
             }
         }
-        let Costs { gets, latest, .. } = &mut self.costs;
-        for (cost, lookups) in [gets, latest].into_iter().zip(lookups) {
+        let Costs { gets, latest, pages, .. } = &mut self.costs;
+        for (cost, lookups) in [gets, latest, pages].into_iter().zip(lookups) {
             look_up(&mut self.batcher, lookups, cost);
         }
         self.pass_time()
+    }
+
+    /// With its column among the lookups, and its shard.
+    fn query(&mut self, args: &Args) -> (usize, usize, Query) {
+        if args.history > 0 && self.random.random_bool(0.022) {
+            let room = self.random.random_range(0..args.rooms / HISTORY_EVERY) * HISTORY_EVERY;
+            let (shard, partition) = self.place(room);
+            let records = args.rooms / HISTORY_EVERY * args.history / u64::from(args.shards);
+            let range = match self.random.random_bool(1.0 / 11.0) {
+                true => LogRange::Before(self.random.random_range(records / 4..records)),
+                false => LogRange::LATEST,
+            };
+            return (2, shard, Query::Read { partition, log: HISTORY, range, limit: 50 });
+        }
+        let room = self.skewed_room(args);
+        let (shard, partition) = self.place(room);
+        if self.random.random_bool(0.2) {
+            return (
+                1,
+                shard,
+                Query::Read { partition, log: LOG, range: LogRange::LATEST, limit: 10 },
+            );
+        }
+        (0, shard, Query::Get { partition, key: cursor(self.random.random_range(0..CURSORS)) })
     }
 
     fn pass_time(&mut self) -> Result<()> {
@@ -248,18 +296,21 @@ impl Node {
     }
 
     fn run_jobs(&mut self) -> Result<()> {
-        let (began, jobs) = (cpu_s(), &mut self.costs.jobs);
+        let mut began = cpu_s();
         while let Some(mut job) = self.engine.store().next_job(Duration::from_millis(self.now_ms)) {
+            let cost = self.costs.jobs.entry((job.family(), job.cause())).or_default();
             loop {
                 let step = job.step()?;
-                jobs.written_bytes += step.written_bytes;
+                cost.read_bytes += step.read_bytes;
+                cost.written_bytes += step.written_bytes;
                 if step.is_last {
                     break;
                 }
             }
             self.view = self.view.refreshed().unwrap_or(self.view.clone());
+            let now = cpu_s();
+            cost.cpu_s += now - std::mem::replace(&mut began, now);
         }
-        jobs.cpu_s += cpu_s() - began;
         Ok(())
     }
 
@@ -276,11 +327,15 @@ impl Node {
     }
 
     fn write(&mut self, room: u64, mutation: Mutation) -> Result<()> {
+        self.write_all(room, vec![mutation])
+    }
+
+    fn write_all(&mut self, room: u64, mutations: Vec<Mutation>) -> Result<()> {
         let (shard, partition) = self.place(room);
         let id = RequestId::from_parts(self.wall(), &self.random.random());
-        let write = Write { id, partition, guards: Vec::new(), mutations: [mutation].into() };
-        self.costs.writes += 1;
-        self.last_versions[shard] += 1;
+        self.costs.writes += mutations.len() as u64;
+        self.last_versions[shard] += mutations.len() as u64;
+        let write = Write { id, partition, guards: Vec::new(), mutations: mutations.into() };
         self.apply(shard, Command::write(&write))
     }
 
@@ -312,12 +367,16 @@ impl Node {
     }
 
     fn append(&mut self, room: u64) -> Mutation {
+        self.append_to(LOG, room)
+    }
+
+    fn append_to(&mut self, log: Bytes, room: u64) -> Mutation {
         if !self.text.is_empty() {
-            return Mutation::Append { log: LOG, record: self.message(room) };
+            return Mutation::Append { log, record: self.message(room) };
         }
         let sizes = LogNormal::new(150f64.ln(), 0.75).expect("a valid spread");
         let size = sizes.sample(&mut self.random) as usize;
-        Mutation::Append { log: LOG, record: self.value(size.min(64 << 10)) }
+        Mutation::Append { log, record: self.value(size.min(64 << 10)) }
     }
 
     fn put(&mut self, number: u64) -> Mutation {
@@ -330,9 +389,14 @@ impl Node {
         self.noise.slice(start..start + size)
     }
 
-    fn report(&mut self, label: &str) {
-        let Costs { writes, value_bytes, queries, gets, latest, checkpoints, jobs } =
+    fn report(&mut self, args: &Args, label: &str) {
+        let Costs { writes, value_bytes, queries, gets, latest, pages, checkpoints, jobs } =
             std::mem::take(&mut self.costs);
+        let all_jobs = Cost {
+            written_bytes: jobs.values().map(|it| it.written_bytes).sum(),
+            cpu_s: jobs.values().map(|it| it.cpu_s).sum(),
+            ..Cost::default()
+        };
         let per = |sum: f64, count: u64| sum / count.max(1) as f64;
         let each = |it: Cost| {
             format!("{:5.2} {:6.1}", per(it.reads as f64, it.count), per(it.cpu_s * 1e6, it.count))
@@ -341,19 +405,28 @@ impl Node {
         let written = |it: Cost| format!("{:5.2}", per(it.written_bytes as f64, value_bytes));
         let stats = self.engine.store().stats();
         println!(
-            "{label:>7} {:6.1}% | {} | {} | {} {} {} | {} {} | {:3} {:5} | {}",
-            per(100.0 * (gets.count + latest.count) as f64, queries),
+            "{label:>7} {:>14} | {} | {} | {} | {} {} {} | {} {} | {:3} {:5} | {}",
+            [gets, latest, pages]
+                .map(|it| format!("{:4.1}", per(100.0 * it.count as f64, queries)))
+                .join(" "),
             each(gets),
             each(latest),
-            us(gets.cpu_s + latest.cpu_s),
+            each(pages),
+            us(gets.cpu_s + latest.cpu_s + pages.cpu_s),
             us(checkpoints.cpu_s),
-            us(jobs.cpu_s),
+            us(all_jobs.cpu_s),
             written(checkpoints),
-            written(jobs),
+            written(all_jobs),
             stats.most_runs,
             stats.runs,
             (stats.used_bytes + stats.spare_bytes) / 1_000_000,
         );
+        for ((family, cause), cost) in jobs.iter().filter(|_| args.jobs) {
+            let [read, written] =
+                [cost.read_bytes, cost.written_bytes].map(|it| per(it as f64, writes));
+            let (family, us) = (family.unwrap_or(0), us(cost.cpu_s));
+            println!("{family:>16} {cause:?}: {us} us, {read:.0} B read, {written:.0} B written");
+        }
     }
 }
 

@@ -1,12 +1,13 @@
 //! A log whose history is in chunks: what a purge takes out of them, and what they cost.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_disk::SimDisk;
-use flotilla_shard::{Checkpoint, Engine, RunsEngine, RunsOptions};
-use flotilla_types::{Answer, FormatVersion, LogRange, Mutation};
+use flotilla_shard::{Checkpoint, Command, Engine, RunsEngine, RunsOptions};
+use flotilla_types::{Answer, FormatVersion, LogRange, MaxAgeRule, MaxAgeRules, Mutation};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -202,6 +203,70 @@ fn filled(
         }
     }
     (replica, value_bytes)
+}
+
+/// Each second it appends so many messages and saves a checkpoint. Returns the bytes that jobs wrote.
+fn write_for(replica: &mut Replica<RunsEngine>, seconds: Range<u64>, count: usize) -> u64 {
+    let (mut rng, mut written_bytes) = (SmallRng::seed_from_u64(seconds.start), 0);
+    for second in seconds {
+        for _ in 0..count {
+            let hex = (0..1000).map(|_| b"0123456789abcdef"[rng.random_range(0..16)]);
+            replica.write(Mutation::Append { log: LOG, record: hex.collect() });
+        }
+        replica.wait(Duration::from_secs(1));
+        replica.checkpoint();
+        while let Some(mut job) = replica.engine.store().next_job(Duration::from_secs(second)) {
+            loop {
+                let step = job.step().unwrap();
+                written_bytes += step.written_bytes;
+                if step.is_last {
+                    break;
+                }
+            }
+        }
+        replica.view = replica.engine.view();
+    }
+    written_bytes
+}
+
+fn node_on(disk: Arc<SimDisk>, scarce_disk_bytes: Range<u64>) -> Replica<RunsEngine> {
+    let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    options.store.scarce_disk_bytes = scarce_disk_bytes;
+    let engine = RunsEngine::open(disk, "state", options).unwrap();
+    engine.store().allow_format(FormatVersion::V7);
+    Replica::new(engine)
+}
+
+#[test]
+fn records_that_a_rule_will_soon_remove_are_neither_merged_nor_sealed() {
+    for (age_s, is_soon) in [(60, true), (86_400, false)] {
+        let mut replica = node_on(Arc::new(SimDisk::new(0)), 0..0);
+        let rule =
+            MaxAgeRule { prefix: Bytes::new(), log: None, max_age: Duration::from_secs(age_s) };
+        let rules = MaxAgeRules { version: 1, rules: vec![rule] };
+        replica.propose(Command::set_max_ages(&rules)).unwrap();
+        write_for(&mut replica, 0..50, 50);
+        assert_eq!(sizes(&replica).1 == 0, is_soon);
+        if is_soon {
+            // It is given 7.5 MB more, and the other families are merged too.
+            let written_bytes = write_for(&mut replica, 50..200, 50);
+            let (stored, sealed) = sizes(&replica);
+            assert!(written_bytes < 2 << 20 && sealed == 0, "{written_bytes}, {sealed}");
+            assert!(stored < 80 * 52_000, "{stored}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fills_before_any_tier_has_formed_gains_room_by_sealing() {
+    for (capacity, is_filling) in [(100 << 20, false), (24 << 20, true)] {
+        let disk = Arc::new(SimDisk::new(0));
+        disk.set_capacity(capacity);
+        let mut replica = node_on(disk, 4 << 20..20 << 20);
+        write_for(&mut replica, 0..8, 1000);
+        let (stored, sealed) = sizes(&replica);
+        assert_eq!((sealed > 0, stored < 6 << 20), (is_filling, is_filling), "{stored}, {sealed}");
+    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub(super) fn all() -> Vec<Family> {
             ..of_shards(Space::Ids)
         },
         Family { fan_in: 6, ..of_shards(Space::Marks) },
-        Family { fan_in: 8, ..of_shards(Space::Items) },
+        Family { fan_in: 8, merge_cost: 3, ..of_shards(Space::Items) },
         // Most of the bytes, so the fewest rewrites. A log's head is its latest full pack.
         Family {
             fan_in: 24,

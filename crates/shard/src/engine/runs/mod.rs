@@ -74,6 +74,9 @@ impl RunsEngine {
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
         drop_large_prefixes(checkpoint, &self.store.snapshot(), &mut batch);
         promise_prepended(checkpoint, &mut batch);
+        if let Some(age) = checkpoint.usual_max_age() {
+            batch.expect_lifetime(Space::Records as u8, age);
+        }
         batch.adopt(checkpoint.segments().map(|segments| match segments {
             Segments::OnDisk(segments) => segments,
             Segments::InMemory(_) => panic!("another engine wrote them"),

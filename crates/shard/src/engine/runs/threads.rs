@@ -9,6 +9,9 @@ use flotilla_engine::{Error, Job, Store};
 
 /// Some jobs come due with time alone. The threads take turns to look, so that one looks this often.
 const TICK: Duration = Duration::from_millis(500);
+/// What the work for an entry counts as, besides its bytes. If it counted for less than it costs, a merge of small
+/// entries would always be behind its timetable, and would never give its core up.
+const ENTRY_BYTES: u64 = 128;
 
 #[derive(Debug)]
 pub(super) struct Threads {
@@ -96,7 +99,8 @@ impl Worker {
                     self.scheduler.admit(class, bytes as usize);
                 }
             }
-            self.scheduler.give_way(IoClass::Compaction, moved_bytes as usize);
+            let work_bytes = moved_bytes + step.entries * ENTRY_BYTES;
+            self.scheduler.give_way(IoClass::Compaction, work_bytes as usize);
             if step.is_last {
                 break;
             }
