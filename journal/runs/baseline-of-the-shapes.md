@@ -4,6 +4,8 @@ Release 0.3 (`8d480792`, plain build) in [each shape](../decisions/shapes.md), b
 
 **On three nodes of two cores it holds 170,000 writes/s of `chat`, 15,600 of `fleet`, about 10,000 of `crowd`, and 6,250 through a balancer.** Cassandra held 1,250 of `crowd`, once in three rounds.
 
+**The engine's shares below are too high:** they include each node's second loop. See [what the engine costs](../decisions/what-the-engine-costs.md#first-a-wrong-number).
+
 The machine was a 32-core AMD EPYC virtual machine with one ext4 disk, and `benchmarks/compare/shapes.py` made every run. No answer was wrong.
 **Up to four clusters ran at once, on separate cores but on that one disk,** so the tails are probably worse than `make bench` alone would show.
 This is the shapes' own size, of 3 nodes, and not the customer's 300.

@@ -2,6 +2,8 @@
 
 `d61d242b` in turn with release 0.3 (`8d480792`), both plain builds, three rounds each. The newer build has [calls as rows](../decisions/calls-as-rows.md), and all else that has changed since the release, so no gain here belongs to one change.
 
+**The engine's shares below are too high:** they include each node's second loop. See [what the engine costs](../decisions/what-the-engine-costs.md#first-a-wrong-number).
+
 **Every target for many callers was missed.** Only the shape through a balancer gained severalfold.
 
 | Writes/s that held, on three nodes of two cores | Release 0.3 | Now | Target |

@@ -190,6 +190,10 @@ impl View for Through<'_> {
         self.view.approximate_bytes(range)
     }
 
+    fn runs_with_group(&self, key: &[u8]) -> usize {
+        self.view.runs_with_group(key)
+    }
+
     fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
         self.view.landmarks(range)
     }

@@ -262,6 +262,10 @@ impl Builder {
         &self.bytes
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.has_unchecked = false;

@@ -70,9 +70,13 @@ impl<'a> Blocks<'a> {
         for (id, block) in self.offered.into_inner().0 {
             for (number, piece) in (0..).zip(block.chunks(PIECE_BYTES)) {
                 let key = key(id, number);
-                if let Some(entry) = self.table.try_entry(&key, self.table.hash(&key)) {
-                    entry.set(&(block.len() as u32).to_ne_bytes(), &[piece]);
+                let Some(mut entry) = self.table.try_entry(&key, self.table.hash(&key)) else {
+                    continue;
+                };
+                if number == 0 && !entry.admits(block.len()) {
+                    break;
                 }
+                entry.set(&(block.len() as u32).to_ne_bytes(), &[piece]);
             }
         }
     }

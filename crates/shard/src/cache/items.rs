@@ -9,7 +9,8 @@
 //!
 //! A whole partition's row also answers for the keys that are absent. But reading it takes a block from
 //! every run that has any of its items, and most cold rooms are read only once. So the first misses in
-//! a partition read one item each, and only then is it read whole.
+//! a partition read one item each, and only then is it read whole. That comes sooner if it takes no more
+//! reads than the partition has had misses.
 //!
 //! An item's own row is valid only if it is no older than its partition's, so forgetting that one
 //! forgets them all.
@@ -85,7 +86,7 @@ pub(crate) fn read(
         Probe::Found(stored) if rows.is_newest() => return Ok(stored),
         Probe::Found(_) => return stored::item(view, key, last_drop),
         Probe::InLargePartition(since) => Some(since),
-        Probe::Missed(..FEW_ITEMS) => None,
+        Probe::Missed(known @ ..FEW_ITEMS) if view.runs_with_group(key) > known + 1 => None,
         Probe::Missed(_) => {
             let row = read_partition(view, &key[..key.len() - name.len()], last_drop)?;
             rows.offer_to_partition(partition, |_| row.clone());

@@ -144,10 +144,14 @@ impl Rows<'_> {
     ) {
         let entry = self.cache.table.try_entry(key, self.cache.table.hash(key));
         // Checked under the lock, which an update takes after it has said that it has begun.
-        if let Some(entry) = entry.filter(|_| self.is_newest())
+        if let Some(mut entry) = entry.filter(|_| self.is_newest())
             && let Some(row) = make(valid(&entry, 0))
         {
-            store(entry, self.number, &[row.as_ref()]);
+            if entry.admits(row.as_ref().len()) {
+                store(entry, self.number, &[row.as_ref()]);
+            } else if let Some(remnant) = self.cache.slots.cut_short(key, row.as_ref(), true) {
+                store(entry, self.number, &[&remnant]);
+            }
         }
     }
 }
@@ -213,6 +217,10 @@ impl View for CachedView {
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.view.approximate_bytes(range)
+    }
+
+    fn runs_with_group(&self, key: &[u8]) -> usize {
+        self.view.runs_with_group(key)
     }
 
     fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {

@@ -27,6 +27,7 @@ use crate::{Direction, EngineError, View, stored};
 
 /// A tail ends with the record that takes it past this size, and is then too large to be kept.
 const TAIL_BYTES: usize = 32 << 10;
+const LIKELY_RECORD_BYTES: usize = 256;
 /// The row of a log that has neither records nor a state.
 const EMPTY: &[u8] = &[1, u8::MAX, 0, 0, 0, 0];
 /// A row that is evicted is seldom wanted again within this time.
@@ -84,6 +85,7 @@ pub(crate) fn read(
     let erasures =
         stored.erasures(first..state.last_erased + 1, Direction::Forward, capacity.into())?;
     let mut scratch = Scratch::default();
+    scratch.pack.reserve(usize::from(capacity) * LIKELY_RECORD_BYTES);
     let empty = Tail { capacity, state, ..Tail::decode(EMPTY) };
     let mut row = scratch.begin(empty, log, expiry);
     stored.newest_first(first..u64::MAX, |it| row.push(it.after(erasures.of(it.position))))?;
@@ -95,15 +97,21 @@ pub(crate) fn read(
     Ok(row)
 }
 
-/// A tail whose records have all expired is cut at its newest, and still answers for the log. So is one
-/// that would otherwise be evicted shortly before then.
 impl Remnants for Slots {
     fn remnant(&self, key: &[u8], row: &[u8], is_evicted: bool) -> Option<Vec<u8>> {
+        let (since, row) = row.split_at_checked(size_of::<Number>())?;
+        Some([since, &self.cut_short(key, row, is_evicted)?].concat())
+    }
+}
+
+impl Slots {
+    /// A tail whose records have all expired is cut at its newest, and still answers for the log. So is one
+    /// that would otherwise be evicted, or turned away, shortly before then.
+    pub(super) fn cut_short(&self, key: &[u8], row: &[u8], is_evicted: bool) -> Option<Vec<u8>> {
         let is_log = || Parts::of(key).is_ok_and(|it| it.kind == Kind::Log);
         if Space::of(key) != Some(Space::Items) || !is_log() {
             return None;
         }
-        let (since, row) = row.split_at(size_of::<Number>());
         let horizon = self.of(key).time() + if is_evicted { SOON } else { Duration::ZERO };
         let tail = Tail::decode(row);
         tail.expires_at.filter(|&it| it < horizon)?;
@@ -111,8 +119,7 @@ impl Remnants for Slots {
         let mut row =
             scratch.begin(Tail { cut_before: ShardTime::NEVER, ..tail }, key, &Expiry::default());
         row.push(tail.records().next()?);
-        let [head, pack] = row.finish();
-        Some([since, head, pack].concat())
+        Some(row.finish().concat())
     }
 }
 

@@ -178,6 +178,11 @@ pub trait View: Send + Sync + Debug {
         self.may_contain(key)
     }
 
+    /// About how many reads of the disk all of `key`'s group would take. Never waits.
+    fn runs_with_group(&self, _key: &[u8]) -> usize {
+        usize::MAX
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
 
     /// Some positions, and their times, of the replica whose records `range` has. They are only hints. Never waits.

@@ -171,11 +171,32 @@ fn an_evicted_tail_answers_once_its_records_have_expired_and_not_before() {
 fn filters_answer_for_absent_keys_of_a_room_whose_row_has_only_others() {
     let folder = tempfile::tempdir().unwrap();
     let mut replica = Replica::new(Cached::new(open_on_disk(folder.path()).unwrap(), 8 << 20));
-    (0..8).for_each(|key| _ = replica.write(put(key, 32)));
-    replica.checkpoint();
+    for keys in [0..8, 8..16] {
+        keys.for_each(|key| _ = replica.write(put(key, 32)));
+        replica.checkpoint();
+    }
     replica.read(get(0));
     assert!(from_memory(&replica, &get("absent")).is_some());
     assert_eq!(from_memory(&replica, &get(1)), None);
+}
+
+#[test]
+fn a_room_is_read_whole_as_soon_as_that_takes_no_more_reads_than_it_has_had_misses() {
+    for (runs, misses) in [(1, 1), (2, 2), (3, 3), (4, 3)] {
+        let options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+        let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
+        let mut replica = Replica::new(Cached::new(engine, 8 << 20));
+        for run in 0..runs {
+            (8 * run..8 * run + 8).for_each(|key| _ = replica.write(put(key, 32)));
+            replica.checkpoint();
+        }
+        let is_missed = |key: &usize| {
+            let is_missed = from_memory(&replica, &get(key)).is_none();
+            replica.read(get(key));
+            is_missed
+        };
+        assert_eq!((0..8).filter(is_missed).count(), misses, "{runs} runs");
+    }
 }
 
 #[test]

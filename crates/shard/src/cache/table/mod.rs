@@ -10,6 +10,7 @@
 //! large one. A hand goes round and evicts the rows that have none. It takes credit from the others
 //! only while too few have none, so a flood of rows that are never read again displaces only its like.
 //! Among those, a small row's chance to be passed over makes it last as much longer as it is smaller.
+//! A large row is worth less for its bytes, so it gets into a full table, and earns credit, only by chance.
 //! Where the hand takes credit or evicts, a row may leave a much smaller *remnant* in its place.
 
 mod index;
@@ -43,6 +44,10 @@ const PROBATION: usize = 4;
 const CREDIT_BYTES: usize = 2 << 10;
 /// A row without credit that is at least this large is evicted as soon as the hand comes to it.
 const NEVER_SPARED_BYTES: usize = 512;
+/// A larger row gets into a full table, and earns credit, only by chance.
+const SMALL_ROW_BYTES: usize = 2 << 10;
+/// However large a row is, it has one chance in so many.
+const LONGEST_ODDS: f64 = 32.0;
 /// Odd, so that the hand comes to every bucket. Long, so that it empties the index evenly.
 const STRIDE: usize = 0x9e37_79b1;
 /// About as long as a row takes to rewrite.
@@ -88,6 +93,8 @@ struct Stripe {
     cell_bytes: usize,
     probation_bytes: usize,
     hand: usize,
+    /// How often chance has decided something.
+    draws: u64,
     evictions: u64,
 }
 
@@ -133,6 +140,7 @@ impl Table {
             cell_bytes: 0,
             probation_bytes: 0,
             hand: 0,
+            draws: 0,
             evictions: 0,
         };
         Table {
@@ -243,12 +251,28 @@ impl<'a> Entry<'a> {
     pub fn earn_credit(&mut self) {
         let Some((place, cell)) = self.found else { return };
         let stripe = &mut *self.stripe;
-        let (bytes, bucket) = (stripe.slab.get(cell).len(), stripe.index.at(place));
+        let bytes = stripe.slab.get(cell).len();
+        if bytes > SMALL_ROW_BYTES && !stripe.wins(bytes as f64 / SMALL_ROW_BYTES as f64) {
+            return;
+        }
+        let bucket = stripe.index.at(place);
         if bucket.credit() == 0 {
             stripe.probation_bytes -= bytes;
         }
         let credit = usize::from(bucket.credit()) + 1 + CREDIT_BYTES / bytes;
         bucket.set_credit(credit.min(MOST_CREDIT.into()) as u8);
+    }
+
+    /// Whether a row that a read has just made should be kept. In a full table a large one displaces many others,
+    /// and most are never read again. So its chance falls with the square of its size, and it gets in once it has
+    /// been asked for often. journal/decisions/what-the-engine-costs.md has the measurements.
+    pub fn admits(&mut self, bytes: usize) -> bool {
+        let stripe = &mut *self.stripe;
+        let is_full = stripe.bytes() + bytes > stripe.capacity_bytes / 16 * 15;
+        if bytes <= SMALL_ROW_BYTES || self.found.is_some() || !is_full {
+            return true;
+        }
+        stripe.wins((bytes as f64 / SMALL_ROW_BYTES as f64).powi(2))
     }
 
     /// The value is `head` and then `parts`. The row keeps its credit, and goes if it is too large.
@@ -267,6 +291,12 @@ impl<'a> Entry<'a> {
 impl Stripe {
     fn bytes(&self) -> usize {
         self.slab.pages.resident_bytes() + self.index.bytes()
+    }
+
+    /// It does once in so many `odds`.
+    fn wins(&mut self, odds: f64) -> bool {
+        self.draws += 1;
+        (self.hasher.hash_one(self.draws) as f64) < u64::MAX as f64 / odds.min(LONGEST_ODDS)
     }
 
     fn is_overfull(&self) -> bool {

@@ -102,3 +102,35 @@ fn keys_that_collide_under_the_hashs_public_constants_do_not_collide_here() {
         assert_ne!(table.hash(&key(1)).0, table.hash(&key(2)).0, "with {padding} more bytes");
     }
 }
+
+#[test]
+fn a_full_table_admits_a_large_row_only_once_it_has_been_offered_often() {
+    let table = Table::new(4 << 20, 1, Arc::new(()));
+    let admitted = |bytes| {
+        let key = u32::MAX.to_be_bytes();
+        (0..1000).filter(|_| table.entry(&key, table.hash(&key)).admits(bytes)).count()
+    };
+    assert_eq!(admitted(8 << 10), 1000);
+    (0..50_000).for_each(|key| set(&table, key, &[1; 100]));
+    assert_eq!(admitted(1 << 10), 1000);
+    assert!((20..300).contains(&admitted(8 << 10)));
+}
+
+#[test]
+fn small_rows_displace_large_ones_that_are_read_as_often() {
+    let table = Table::new(4 << 20, 1, Arc::new(()));
+    let read = |key, bytes| {
+        let (is_hit, name) = (get(&table, key).is_some(), key.to_be_bytes());
+        if !is_hit && table.entry(&name, table.hash(&name)).admits(bytes) {
+            set(&table, key, &vec![1; bytes]);
+        }
+        is_hit
+    };
+    (0..400).for_each(|key| _ = read(key, 10 << 10));
+    let mut hits = 0;
+    for _ in 0..60 {
+        (0..400).for_each(|key| _ = read(key, 10 << 10));
+        hits = (1000..4000).filter(|&key| read(key, 800)).count();
+    }
+    assert!(hits > 2700, "{hits}");
+}

@@ -55,6 +55,10 @@ impl View for RunsView {
         self.0.may_contain(key)
     }
 
+    fn runs_with_group(&self, key: &[u8]) -> usize {
+        self.0.runs_with_group(key)
+    }
+
     fn landmarks(&self, range: &Range<Key>) -> Vec<Landmark> {
         self.0.landmarks(&range.start..&range.end)
     }
