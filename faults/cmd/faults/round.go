@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 
 	"flotilla/faults/check"
@@ -90,6 +92,18 @@ func (r *round) chooseShape(dir string, seed uint64) {
 	if r.eraseWithin > 0 {
 		r.shape.Config += fmt.Sprintf("erase_within = \"%v\"\n", r.eraseWithin)
 	}
+	if r.sealing {
+		r.shape.Config += "checkpoint_bytes = \"64 KiB\"\n"
+	}
+}
+
+func hasSealed(node *cluster.Node) bool {
+	for range 50 { // A busy node may not answer promptly.
+		if bytes, err := strconv.ParseFloat(node.Metric("flotilla_engine_sealed_bytes"), 64); err == nil {
+			return bytes > 0
+		}
+	}
+	return false
 }
 
 // record returns how many faults it injected.
@@ -128,6 +142,9 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 		return 0, err
 	}
 	attacker.Load.Stop(30 * time.Second)
+	if r.sealing && !slices.ContainsFunc(nodes.Members, hasSealed) {
+		return 0, errors.New("no node has sealed any history")
+	}
 	if r.healsLate {
 		return attacker.Injected, attacker.AwaitWholeUnloaded()
 	}

@@ -29,6 +29,7 @@ type campaign struct {
 	seed            uint64
 	duration, round time.Duration
 	eraseWithin     time.Duration
+	sealing         bool
 	nodes, shards   int
 	gateways        int
 	rackSize        int
@@ -84,6 +85,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
 	flags.IntVar(&c.rackSize, "rack-size", 0, "nodes in each rack; with 0 they name none")
 	flags.BoolVar(&c.stampDirs, "stamp-dir", false, "give each node a stamp_dir, on a disk of its own")
+	flags.BoolVar(&c.sealing, "sealing", false, "give the nodes the least checkpoint_bytes, so that faults meet sealed history; it fails if none is sealed")
 	flags.DurationVar(&c.eraseWithin, "erase-within", 0, "the nodes' erase_within, so that faults meet purges; 0 leaves the default")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
 	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
