@@ -13,3 +13,15 @@ The wait after a pre-vote covers two of the rival's syncs, and a candidate's pat
 **Test.** `a_node_that_keeps_crashing_does_not_win_every_election`.
 
 **Cost.** If the two that stayed cannot elect one of themselves, as when both are congested, a returning node waits 2 s to lead.
+
+## A stalled voter counted among those that had stayed
+
+**How it showed.** Seed 4000170830186 took no write for over 5 s. One voter's link carried 512 bytes a second, so it was heard, but many seconds late.
+Its late word that it still heard another voter's old process had that one checked again, which cost the shard its leader. The checked node had the longest log, and was now a newcomer to the third.
+The third withheld its pre-vote for the whole 2 s, since it and the narrow node had been a majority before.
+
+**Fix.** A voter whose progress has stalled does not count toward that majority. The rule's premise is that the others could elect without the newcomer, and every other rule of the kind already left stalled voters out.
+
+**Test.** `a_node_that_returns_with_the_longest_log_does_not_wait_for_a_voter_that_has_stalled`. The fix also ended the known stall of `a_leader_that_restarts_resumes_beside_a_distant_voter`, whose mark is gone.
+
+**What stays.** An objection that is seconds old still suspends a peer for about a second. [Ignoring it could let a clone in.](../decisions/clones.md)

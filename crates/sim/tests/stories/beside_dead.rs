@@ -114,7 +114,6 @@ fn two_slow_replicas_resume_beside_a_voter_that_loses_frames() {
 }
 
 #[test]
-#[known_issue("delays-add-up", stalls_up_to = 10)]
 fn a_leader_that_restarts_resumes_beside_a_distant_voter() {
     for seed in 0..40 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1).with_checkpoints_of(4 << 20));

@@ -153,8 +153,10 @@ pub fn can_elect_without_newcomer(group: Group, candidate: ReplicaId, env: &Env)
         return false;
     };
     let came_at = up_since(newcomer).unwrap_or(env.now);
-    let came_before =
-        |it: &Member| up_since(it).is_some_and(|since| since + BALLOT_TIME <= came_at);
+    // One that has stalled is heard, but its vote may take longer than the newcomer would have to wait.
+    let came_before = |it: &Member| {
+        up_since(it).is_some_and(|since| since + BALLOT_TIME <= came_at) && !env.is_stalled(it)
+    };
     group.consensus.leader().is_none()
         && group.membership.has_quorum(|it| it.id == group.id || came_before(it))
 }
