@@ -46,6 +46,8 @@ counters! {
     visits,
     /// Times that the search for neighbours has had to read one.
     memberships_read,
+    /// Of the WAL, read to catch peers up.
+    scanned_bytes,
     /// Bytes that this node proposed as a leader.
     proposed_bytes,
     /// The time from proposal to reply, summed over `writes`.

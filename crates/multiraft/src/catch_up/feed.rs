@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_shard::{SnapshotReader, View};
-use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
+use flotilla_types::{Moment, NodeId, ShardId};
 
 use super::budget::{Budget, Claim, Pace};
+use super::convoy::{Recipient, Scanning};
 use super::log::LogFeed;
 use super::moves::Moves;
-use super::read::{CatchUpRead, CatchUpReadDone};
-use super::scan::Change;
-use super::snapshots::{Needs, Snapshots};
+use super::scan::{Change, ScanStepDone};
+use super::snapshots::{Needs, Reading, ReadingDone, Snapshots};
 use super::stream::Stream;
 use super::{Kind, Need, Notice, Scanned, Source};
 use crate::format::frame::{Grant, SnapshotHeader, Urgency, Want};
@@ -217,16 +217,16 @@ impl Feed {
         if self.stream.credit_bytes() == 0 {
             return Moment::NEVER;
         }
-        let scan_at = if self.may_scan() { self.log.ready_at() } else { Moment::NEVER };
+        let may_scan = self.is_scans_turn() && self.repacking.is_empty();
+        let scan_at = if may_scan { self.log.ready_at() } else { Moment::NEVER };
         let repaid_at = self.snapshot_pace.repaid_at();
         let has_more = self.is_snapshots_turn() || self.room_for_moves(config) > 0;
         scan_at.min(if has_more && repaid_at > Moment(0) { repaid_at } else { Moment::NEVER })
     }
 
     /// Equals share the credit, or the log that some need could expire behind others' snapshots.
-    fn may_scan(&self) -> bool {
-        self.repacking.is_empty()
-            && self.tasks.log_urgency().is_some_and(|it| Some(it) >= self.snapshots.urgency())
+    fn is_scans_turn(&self) -> bool {
+        self.tasks.log_urgency().is_some_and(|it| Some(it) >= self.snapshots.urgency())
     }
 
     fn is_snapshots_turn(&self) -> bool {
@@ -361,22 +361,30 @@ impl Feed {
         (node.wal_bytes_per_s as f64 * (3.0 * wal_turns).max(share_of_growth)) as u64
     }
 
-    /// Call until it returns `None`. `head` is the last batch synced.
+    /// What a [convoy](super::Convoy) needs of it, if it has anything to send from the WAL just now.
+    pub fn scanning(&mut self, recipient: Recipient, desks: &Desks) -> Option<Scanning<'_>> {
+        self.repacking.retain(|&(worker, turn)| !desks[worker].has_ended_turn(turn));
+        let urgency = self.tasks.log_urgency().filter(|_| self.is_scans_turn())?;
+        let (credit_bytes, is_repacking) = (self.stream.credit_bytes(), !self.repacking.is_empty());
+        Some(Scanning { recipient, log: &mut self.log, urgency, credit_bytes, is_repacking })
+    }
+
+    pub fn on_scanned(&mut self, done: ScanStepDone, peer: NodeId, now: Moment, desks: &mut Desks) {
+        let outcome = self.log.on_step_done(done, now);
+        self.deal(peer, outcome.scanned, desks);
+        for shard in outcome.lost {
+            self.tasks.remove(shard, Kind::Log).inspect(|task| task.fail(shard, true, desks));
+            self.log.change(shard, Change::Leave);
+        }
+    }
+
+    /// Of snapshots. Call until it returns `None`.
     pub fn next_read(
         &mut self,
         now: Moment,
-        head: BatchNo,
         reach: &mut Reach,
         config: &Config,
-    ) -> Option<CatchUpRead> {
-        self.repacking.retain(|&(worker, turn)| !reach.desks[worker].has_ended_turn(turn));
-        let credit_bytes = self.stream.credit_bytes();
-        if credit_bytes > 0
-            && self.may_scan()
-            && let Some(step) = self.log.next_step(now, head, credit_bytes, config)
-        {
-            return Some(CatchUpRead::Log(step));
-        }
+    ) -> Option<Reading> {
         self.is_snapshots_turn().then_some(())?;
         let seals = self.stream.seals();
         let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
@@ -384,39 +392,23 @@ impl Feed {
         let reading =
             self.snapshots.next_read(&self.stream, available, config.chunk_bytes(), needs)?;
         self.snapshot_pace.spend(reading.max_bytes);
-        Some(CatchUpRead::Snapshots(reading))
+        Some(reading)
     }
 
     /// Returns how many snapshots this finished reading.
     pub fn on_read_done(
         &mut self,
-        done: CatchUpReadDone,
-        peer: NodeId,
+        done: ReadingDone,
         now: Moment,
         budget: &Budget,
         reach: &mut Reach,
     ) -> usize {
-        match done {
-            CatchUpReadDone::Log(done) => {
-                let outcome = self.log.on_step_done(done, now);
-                self.deal(peer, outcome.scanned, reach.desks);
-                for shard in outcome.lost {
-                    self.tasks
-                        .remove(shard, Kind::Log)
-                        .inspect(|task| task.fail(shard, true, reach.desks));
-                    self.log.change(shard, Change::Leave);
-                }
-                0
-            }
-            CatchUpReadDone::Snapshots(done) => {
-                self.snapshot_pace.refund(done.unused_bytes);
-                let seals = self.stream.seals();
-                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
-                let count = self.snapshots.on_read_done(done, &mut self.stream, needs);
-                self.snapshot_pace.spend(count * budget.price_of(SNAPSHOT_COST));
-                count
-            }
-        }
+        self.snapshot_pace.refund(done.unused_bytes);
+        let seals = self.stream.seals();
+        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, reach, now, seals };
+        let count = self.snapshots.on_read_done(done, &mut self.stream, needs);
+        self.snapshot_pace.spend(count * budget.price_of(SNAPSHOT_COST));
+        count
     }
 
     fn deal(&mut self, peer: NodeId, scanned: Vec<Scanned>, desks: &mut Desks) {

@@ -27,10 +27,10 @@ pub const MAX_SNAPSHOT_CREDIT_BYTES: usize = 8 << 20;
 const CREDIT_TIME: Duration = Duration::from_millis(40);
 /// Senders repeat their want on every heartbeat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
-/// A commit's snapshots are installed this far apart, since each sets off work on its neighbours. But
-/// all are within the least time between two commits.
-const INSTALL_GAP: Duration = Duration::from_millis(1);
-const INSTALL_SPREAD: Duration = Duration::from_millis(400);
+/// Snapshots are installed this far apart on each core, since each sets off work here and on its neighbours. A checkpoint
+/// holds back seconds of them. But none waits for longer than the second figure, which its sender allows for.
+const INSTALL_GAP: Duration = Duration::from_millis(2);
+const LONGEST_INSTALL_WAIT: Duration = Duration::from_secs(3);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
 /// Of the receiver's CPU: to take in a snapshot apart from its bytes, and for the changes of membership that usually follow.
 const SNAPSHOT_COST: Duration = Duration::from_micros(100);
@@ -45,6 +45,7 @@ pub struct Intake {
     pub restoring_until: Moment,
     /// Durable, and to be installed at these moments.
     saved: VecDeque<(Moment, Staged)>,
+    install_gap: Duration,
     abandoned: Vec<Slot>,
     next_grant_at: Moment,
     received: ReceiveRate,
@@ -95,6 +96,7 @@ impl Intake {
             arrivals: Arrivals::new(config),
             restoring_until: Moment(0),
             saved: VecDeque::new(),
+            install_gap: INSTALL_GAP / config.cores as u32,
             abandoned: Vec::new(),
             next_grant_at: Moment::NEVER,
             received: ReceiveRate::default(),
@@ -322,9 +324,17 @@ impl Intake {
     pub fn on_written(&mut self, now: Moment, are_clients_near: bool) {
         let whole = self.arrivals.on_committed(now);
         let can_wait = are_clients_near && self.wants().all(|it| it.urgency < Urgency::Stalled);
-        let gap = INSTALL_GAP.min(INSTALL_SPREAD / whole.len().max(1) as u32);
-        let moments = (0..).map(|place| now + gap * place * u32::from(can_wait));
-        self.saved.extend(moments.zip(whole));
+        self.plan_installs(whole, now, if can_wait { self.install_gap } else { Duration::ZERO });
+    }
+
+    /// They follow those that wait already. With no `gap`, none waits any longer.
+    fn plan_installs(&mut self, whole: Vec<Staged>, now: Moment, gap: Duration) {
+        if gap.is_zero() {
+            self.saved.iter_mut().for_each(|(due, _)| *due = now);
+        }
+        let first = self.saved.back().map_or(now, |&(due, _)| due.max(now));
+        let gap = gap.min((now + LONGEST_INSTALL_WAIT - first) / whole.len().max(1) as u32);
+        self.saved.extend((0..).map(|place| first + gap * place).zip(whole));
     }
 
     pub fn next_to_install(&mut self, now: Moment) -> Option<Staged> {
@@ -407,6 +417,21 @@ mod tests {
             seals: 0,
             caught_up: Default::default(),
         }
+    }
+
+    #[test]
+    fn the_snapshots_of_several_commits_are_installed_one_by_one_and_none_waits_for_long() {
+        let me = Identity { node: NodeId(1), incarnation: Incarnation(1) };
+        let mut intake = Intake::new(me, &Config::default());
+        let mut last_due_after = |count, gap| {
+            let staged = |_| (header(), flotilla_shard::Shard::new(Slot(0)));
+            intake.plan_installs((0..count).map(staged).collect(), Moment(0), gap);
+            assert!(intake.saved.iter().is_sorted_by_key(|it| it.0));
+            intake.saved.back().unwrap().0.0 / 1000
+        };
+        let commits =
+            [(501, INSTALL_GAP), (501, INSTALL_GAP), (2000, INSTALL_GAP), (1, Duration::ZERO)];
+        assert_eq!(commits.map(|(count, gap)| last_due_after(count, gap)), [1000, 2000, 2999, 0]);
     }
 
     #[test]

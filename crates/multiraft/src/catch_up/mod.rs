@@ -12,12 +12,12 @@
 
 mod arrivals;
 mod budget;
+mod convoy;
 mod feed;
 mod intake;
 mod io_urgency;
 mod log;
 mod moves;
-mod read;
 mod scan;
 mod snapshots;
 mod stream;
@@ -27,11 +27,12 @@ use flotilla_types::BatchNo;
 
 pub use self::arrivals::{Writing, WritingDone};
 pub use self::budget::{Budget, Strain};
+pub use self::convoy::{Convoy, ConvoyDone, Recipient};
 pub use self::feed::{Feed, Reach, Surroundings};
 pub use self::intake::{Intake, MAX_SNAPSHOT_CREDIT_BYTES};
 pub use self::io_urgency::{Clients, IoUrgency};
-pub use self::read::{CatchUpRead, CatchUpReadDone};
 pub use self::scan::Scanned;
+pub use self::snapshots::{Reading, ReadingDone};
 use crate::format::frame::Urgency;
 use crate::replica::raft::numbers::LogIndex;
 

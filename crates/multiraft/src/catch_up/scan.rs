@@ -5,10 +5,11 @@
 //! supervisor does nothing in proportion to the shards or to the WAL.
 //!
 //! What is found is held for a while, and joined by what follows it in the same shard. Both hosts then
-//! pay to reach a replica once for several entries.
+//! pay to reach a replica once for several entries. Several peers' scans may [share their reads](super::convoy).
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader, footprint};
 
@@ -22,6 +23,8 @@ use crate::{JobError, Map};
 
 /// About ten small entries.
 const HELD_BYTES_PER_SHARD: usize = 2 << 10;
+/// A scan that rides with another may hold this many times as much, to see it through a spell without credit.
+const RIDERS_ALLOWANCE: usize = 2;
 const APPEND_HEADER_BYTES: usize = 16;
 /// Ending a shard's catch-up takes a few visits, which cost about as much as scanning this much.
 const ENDING_BYTES: usize = 2 << 10;
@@ -113,9 +116,70 @@ pub struct Outcome {
     pub is_idle: bool,
 }
 
-impl ScanStep {
-    pub fn run(self, log: &Reader, chunk_bytes: usize) -> Result<ScanStepDone, JobError> {
-        let ScanStep { mut scan, changes, head, read_bytes, send_bytes, max_held_bytes } = self;
+/// A step under way.
+struct Stepping {
+    scan: Box<Scan>,
+    read_bytes: usize,
+    send_bytes: usize,
+    max_held_bytes: usize,
+    /// At the head, all that is held goes before more is read.
+    has_met_head: bool,
+    outcome: Outcome,
+}
+
+/// Only the first step reads. The others keep what they want of that.
+pub fn run(
+    steps: Vec<ScanStep>,
+    log: &Reader,
+    chunk_bytes: usize,
+) -> Result<Vec<ScanStepDone>, JobError> {
+    let mut steps = Vec::from_iter(steps.into_iter().map(Stepping::begin));
+    loop {
+        steps.iter_mut().for_each(Stepping::release_what_is_due);
+        let first = &mut steps[0];
+        if !first.has_room() || first.has_met_head || first.outcome.read_bytes >= first.read_bytes {
+            return Ok(steps.into_iter().map(Stepping::end).collect());
+        }
+        let from = first.scan.cursor;
+        let batches = match log.read(from, chunk_bytes) {
+            Err(ReadError::Gone { oldest }) => {
+                first.scan.skip_to(oldest, &mut first.outcome.lost);
+                continue;
+            }
+            other => other?,
+        };
+        let reach = from..=batches.last().map_or(from, |(number, _)| number.next());
+        let takers = steps.iter_mut().filter(|it| it.may_take() && reach.contains(&it.scan.cursor));
+        share_out(&batches, &mut Vec::from_iter(takers), chunk_bytes)?;
+    }
+}
+
+/// Each of the `takers` has its cursor among the `batches`, or just after them.
+fn share_out(
+    batches: &[(BatchNo, Bytes)],
+    takers: &mut [&mut Stepping],
+    chunk_bytes: usize,
+) -> Result<(), JobError> {
+    for &(number, ref batch) in batches {
+        for_each_record(batch, |shard, _, record| {
+            let Record::Entries { first, entries, .. } = record else { return };
+            for it in takers.iter_mut().filter(|it| it.scan.cursor <= number) {
+                it.outcome.found_bytes += it.scan.hold(shard, number, first, entries, chunk_bytes);
+            }
+        })?;
+        for it in takers.iter_mut().filter(|it| it.scan.cursor <= number) {
+            it.scan.cursor = number.next();
+            it.outcome.read_bytes += footprint(batch.len());
+        }
+    }
+    let is_head = batches.iter().map(|(_, batch)| batch.len()).sum::<usize>() < chunk_bytes;
+    takers.iter_mut().for_each(|it| (it.scan.is_at_head, it.has_met_head) = (is_head, is_head));
+    Ok(())
+}
+
+impl Stepping {
+    fn begin(step: ScanStep) -> Stepping {
+        let ScanStep { mut scan, changes, head, read_bytes, send_bytes, max_held_bytes } = step;
         let mut may_move = scan.has_waiting && scan.rounds_at_head >= ENDING_ROUNDS;
         for (shard, change) in changes {
             may_move |= scan.has_waiting || !matches!(change, Change::Leave);
@@ -125,26 +189,42 @@ impl ScanStep {
             scan.place_cursor(head);
         }
         let max_held_bytes = max_held_bytes.min(HELD_BYTES_PER_SHARD * scan.members.len());
-        // At the head, all that is held goes before more is read.
-        let mut has_met_head = scan.is_at_head && !scan.held.is_empty();
-        let mut outcome = Outcome::default();
-        let has_room = |it: &Outcome| it.sent_bytes < send_bytes && it.cost_bytes < read_bytes;
-        while has_room(&outcome) && outcome.lost.is_empty() {
-            if (has_met_head || scan.held_bytes > max_held_bytes) && !scan.held.is_empty() {
-                scan.release(&mut outcome);
-            } else if has_met_head || outcome.read_bytes >= read_bytes {
-                break;
-            } else {
-                has_met_head = scan.read(log, chunk_bytes, &mut outcome)?;
-            }
+        let (has_met_head, outcome) =
+            (scan.is_at_head && !scan.held.is_empty(), Outcome::default());
+        Stepping { scan, read_bytes, send_bytes, max_held_bytes, has_met_head, outcome }
+    }
+
+    fn has_room(&self) -> bool {
+        let Outcome { sent_bytes, cost_bytes, lost, .. } = &self.outcome;
+        *sent_bytes < self.send_bytes && *cost_bytes < self.read_bytes && lost.is_empty()
+    }
+
+    fn may_take(&self) -> bool {
+        !self.has_met_head && self.scan.held_bytes <= RIDERS_ALLOWANCE * self.max_held_bytes
+    }
+
+    fn release_what_is_due(&mut self) {
+        while self.has_room()
+            && (self.has_met_head || self.scan.held_bytes > self.max_held_bytes)
+            && !self.scan.held.is_empty()
+        {
+            self.scan.release(&mut self.outcome);
         }
+    }
+
+    fn end(self) -> ScanStepDone {
+        let Stepping { mut scan, mut outcome, has_met_head, .. } = self;
         outcome.is_idle = has_met_head && scan.held.is_empty();
         scan.rounds_at_head = scan.rounds_at_head.saturating_add(outcome.is_idle.into());
-        Ok(ScanStepDone { scan, outcome })
+        ScanStepDone { scan, outcome }
     }
 }
 
 impl Scan {
+    pub fn cursor(&self) -> BatchNo {
+        self.cursor
+    }
+
     fn change(&mut self, shard: ShardId, change: Change) {
         match change {
             Change::Join { to, urgency, index, batch } => {
@@ -185,33 +265,6 @@ impl Scan {
             member.is_served = Some(member.urgency) == urgency && member.batch >= self.cursor;
             self.has_waiting |= !member.is_served;
         }
-    }
-
-    /// Returns whether it has reached the head.
-    fn read(
-        &mut self,
-        log: &Reader,
-        chunk_bytes: usize,
-        outcome: &mut Outcome,
-    ) -> Result<bool, JobError> {
-        let batches = match log.read(self.cursor, chunk_bytes) {
-            Err(ReadError::Gone { oldest }) => {
-                self.skip_to(oldest, &mut outcome.lost);
-                return Ok(false);
-            }
-            other => other?,
-        };
-        self.is_at_head = batches.iter().map(|(_, batch)| batch.len()).sum::<usize>() < chunk_bytes;
-        for (number, batch) in batches {
-            for_each_record(&batch, |shard, _, record| {
-                if let Record::Entries { first, entries, .. } = record {
-                    outcome.found_bytes += self.hold(shard, number, first, entries, chunk_bytes);
-                }
-            })?;
-            self.cursor = number.next();
-            outcome.read_bytes += footprint(batch.len());
-        }
-        Ok(self.is_at_head)
     }
 
     fn skip_to(&mut self, oldest: BatchNo, lost: &mut Vec<ShardId>) {
@@ -324,7 +377,7 @@ mod tests {
                 send_bytes: 9999,
                 max_held_bytes,
             };
-            let done = step.run(&wal.reader(), 650).unwrap();
+            let done = run(vec![step], &wal.reader(), 650).unwrap().remove(0);
             let runs = done.outcome.scanned.iter();
             sent.extend(runs.map(|it| (it.shard.0, it.first.0, it.entries.as_slice().len())));
             // A stalled shard leaves only when its follower has answered, and none does here.
@@ -334,6 +387,34 @@ mod tests {
             scan = done.scan;
         }
         unreachable!()
+    }
+
+    #[test]
+    fn a_rider_takes_each_batch_once_from_its_own_cursor_until_it_holds_too_much() {
+        let step = |shard: u32, from: u64, send_bytes, max_held_bytes| {
+            let (to, urgency) = (ReplicaId { node: NodeId(shard + 2), serial: 2 }, Urgency::AtRisk);
+            let join = Change::Join { to, urgency, index: LogIndex(from), batch: BatchNo(from) };
+            let (scan, changes) = (Box::default(), vec![(ShardId(shard), join)]);
+            let (head, read_bytes) = (BatchNo(BATCHES), usize::MAX);
+            ScanStep { scan, changes, head, read_bytes, send_bytes, max_held_bytes }
+        };
+        let ample = usize::MAX / 2;
+        let steps = vec![
+            step(0, 11, ample, ample),
+            step(1, 25, ample, ample),
+            step(2, 11, 0, 100),
+            step(3, 5, ample, ample),
+        ];
+        let done = run(steps, &wal().reader(), 650).unwrap();
+        let sent = |it: &ScanStepDone| {
+            let runs = it.outcome.scanned.iter();
+            let indexes = runs.flat_map(|it| (it.first.0..).take(it.entries.as_slice().len()));
+            Vec::from_iter(indexes)
+        };
+        let expected = [Vec::from_iter(11..=100), Vec::from_iter(25..=100), vec![], vec![]];
+        assert_eq!(Vec::from_iter(done.iter().map(sent)), expected);
+        let cursors = Vec::from_iter(done.iter().map(|it| it.scan.cursor.0));
+        assert!(matches!(cursors[..], [101, 101, 25..=50, 5]), "{cursors:?}");
     }
 
     #[test]

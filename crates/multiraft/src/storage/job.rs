@@ -7,11 +7,11 @@ use flotilla_shard::{
     SnapshotReader, TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
-use flotilla_types::{BatchNo, NodeId, ShardId};
+use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
-use crate::catch_up::{CatchUpRead, CatchUpReadDone, Writing, WritingDone};
+use crate::catch_up::{Convoy, ConvoyDone, Reading, ReadingDone, Recipient, Writing, WritingDone};
 use crate::format::batch::for_each_record;
 use crate::format::log_only::decode_segment;
 use crate::format::record::Record;
@@ -108,10 +108,10 @@ enum Work {
     /// In parts, since joining them would take a loop milliseconds.
     Checkpoint(Vec<Checkpoint>, RowCache),
     Arrival(Writing),
-    CatchUp {
-        peer: NodeId,
-        session: u64,
-        read: CatchUpRead,
+    Scan(Convoy),
+    Snapshots {
+        recipient: Recipient,
+        reading: Reading,
         chunk_bytes: usize,
     },
 }
@@ -129,7 +129,8 @@ pub(crate) enum Finished {
         mended: Vec<Damage>,
         list: Option<Arc<ChangeList>>,
     },
-    CatchUp(NodeId, u64, CatchUpReadDone),
+    Scan(ConvoyDone),
+    Snapshots(Recipient, ReadingDone),
     Arrival(WritingDone),
     FailedFetch(ShardId, Slot),
     FailedTail(ShardId, ReplicaId),
@@ -191,20 +192,19 @@ impl Job {
         Job(Work::Arrival(writing))
     }
 
-    pub(crate) fn catch_up(
-        peer: NodeId,
-        session: u64,
-        read: CatchUpRead,
-        chunk_bytes: usize,
-    ) -> Job {
-        Job(Work::CatchUp { peer, session, read, chunk_bytes })
+    pub(crate) fn scan(convoy: Convoy) -> Job {
+        Job(Work::Scan(convoy))
+    }
+
+    pub(crate) fn snapshots(recipient: Recipient, reading: Reading, chunk_bytes: usize) -> Job {
+        Job(Work::Snapshots { recipient, reading, chunk_bytes })
     }
 
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
-            Work::CatchUp { .. } | Work::Logged { .. } => JobKind::CatchUp,
+            Work::Scan(_) | Work::Snapshots { .. } | Work::Logged { .. } => JobKind::CatchUp,
             Work::Arrival(_) => JobKind::Arrival,
             Work::Tail { kind, .. } => kind,
             Work::Digest(..) | Work::Reread(..) => JobKind::Scrub,
@@ -214,7 +214,7 @@ impl Job {
     /// About how much of a snapshot it reads, for the I/O scheduler.
     pub fn snapshot_bytes(&self) -> Option<usize> {
         match &self.0 {
-            Work::CatchUp { read: CatchUpRead::Snapshots(reading), .. } => Some(reading.max_bytes),
+            Work::Snapshots { reading, .. } => Some(reading.max_bytes),
             Work::Digest(..) | Work::Reread(..) => Some(Digested::STEP_BYTES),
             _ => None,
         }
@@ -261,10 +261,11 @@ impl Job {
                 (Finished::Checkpoint { view, damage, mended, list: list.get().cloned() }, first)
             }
             Work::Arrival(writing) => (Finished::Arrival(writing.run(engine)?), None),
-            Work::CatchUp { peer, session, read, chunk_bytes } => {
-                let mut done = read.run(log, chunk_bytes)?;
-                let failure = done.take_failure().map(|(shard, error)| (Some(shard), error));
-                (Finished::CatchUp(peer, session, done), failure)
+            Work::Scan(convoy) => (Finished::Scan(convoy.run(log)?), None),
+            Work::Snapshots { recipient, reading, chunk_bytes } => {
+                let mut done = reading.run(chunk_bytes);
+                let failure = done.failure.take().map(|(shard, error)| (Some(shard), error));
+                (Finished::Snapshots(recipient, done), failure)
             }
         };
         let failure = failure.map(|(shard, error)| ReadFailure::new(shard, error)).transpose()?;

@@ -113,14 +113,23 @@ impl Supervisor {
                 self.counters.bad_frames += done.refused;
                 self.intake.arrivals.on_job_done(done, self.vitals.now.moment)
             }
-            Finished::CatchUp(peer, number, done) => {
+            Finished::Scan(convoy) => {
+                self.counters.scanned_bytes += convoy.read_bytes as u64;
+                for ((peer, number), done) in convoy.steps {
+                    if let Some(it) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
+                    {
+                        it.feed.on_scanned(done, peer, self.vitals.now.moment, &mut self.desks);
+                    }
+                }
+            }
+            Finished::Snapshots((peer, number), done) => {
                 let caught_up = self.caught_up();
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
                 {
                     let (desks, view) = (&mut self.desks, &self.view);
                     let reach = &mut Reach { desks, workers: &mut [], view, caught_up };
                     let (now, budget) = (self.vitals.now.moment, &self.repair_budget);
-                    let sent = session.feed.on_read_done(done, peer, now, budget, reach);
+                    let sent = session.feed.on_read_done(done, now, budget, reach);
                     self.counters.snapshots_sent += sent as u64;
                 }
             }

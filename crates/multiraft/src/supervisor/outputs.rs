@@ -8,7 +8,7 @@ use super::Supervisor;
 use super::desk::Desk;
 use super::pressure::CATCH_UP_YIELDS;
 use super::sessions::Session;
-use crate::catch_up::{Notice, Reach, Surroundings};
+use crate::catch_up::{Convoy, Notice, Reach, Surroundings};
 use crate::format::frame::Heartbeat;
 use crate::format::parts::{Parts, recycle};
 use crate::format::put_section;
@@ -230,13 +230,18 @@ impl Supervisor {
         for (&peer, Session { number, link, feed, .. }) in &mut self.sessions {
             link.want =
                 feed.pace(now, is_heartbeat, node, reach.desks).then(|| feed.want()).flatten();
-            while let Some(read) = feed.next_read(now, self.syncs.synced, reach, config) {
-                out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
+            while let Some(reading) = feed.next_read(now, reach, config) {
+                out.jobs.push(Job::snapshots((peer, *number), reading, config.chunk_bytes()));
             }
             feed.begin_moves(peer, now, node.budget, reach.desks, config);
             let send = |parts| out.frames.push(Frame::new(peer, Channel::Bulk, parts));
             feed.stream.take_frames(now, send);
         }
+        let feeds = self.sessions.iter_mut();
+        let scans =
+            feeds.filter_map(|(&peer, it)| it.feed.scanning((peer, it.number), &self.desks));
+        let convoys = Convoy::form(&mut Vec::from_iter(scans), now, self.syncs.synced, config);
+        out.jobs.extend(convoys.into_iter().map(Job::scan));
         let is_keeping_up =
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();
         let is_applying = self.desks.total(|it| it.gap_bytes) < self.config.stopped_backlog_bytes();

@@ -266,3 +266,49 @@ fn a_rebuild_adds_a_learner_only_when_its_snapshot_is_among_the_next() {
     assert!(waiting <= 250, "{waiting} of 600 learners wait for a snapshot");
     assert!(each <= 70, "{each} visits for each move");
 }
+
+/// How much of its WAL one node reads, after so many nodes of another rack have missed the same writes.
+fn scanned_for(returners: usize) -> u64 {
+    let mut shape = Shape { racks: 3, cpu_share: 0.9, job_time: ms(50), ..Shape::plain(9, 90) };
+    (shape.config.entry_cache_bytes, shape.log.cap_bytes) = (0, 64 << 20);
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [away, a, b] = cast(sim, ROOM);
+    let rack = |node| sim.map().node(node).unwrap().rack.clone();
+    let absent = Vec::from_iter(sim.nodes().into_iter().filter(|&it| rack(it) == rack(away)));
+    let absences = Vec::from_iter(absent.iter().map(|&it| sim.inject(Fault::Kill(it))));
+    sim.run_for(secs(2));
+    (0..3600).for_each(|number| append(sim, ShardId(number % 90), "missed"));
+    read_for(sim, [a, b], 100, secs(1));
+    absences[..returners].iter().for_each(|it| sim.heal(it));
+    read_for(sim, [a, b], 100, secs(8));
+    let scanned_bytes = counters(sim, a).scanned_bytes;
+    sim.finish();
+    scanned_bytes
+}
+
+#[test]
+fn the_nodes_of_a_rack_that_return_together_share_one_reading_of_the_wal() {
+    let [one, three] = [1, 3].map(scanned_for);
+    assert!(one > 1 << 20 && three < 2 * one, "{one} bytes for one node, {three} for three");
+}
+
+#[test]
+fn a_node_that_returns_with_the_longest_log_does_not_wait_for_a_voter_that_has_stalled() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, other, far] = cast(sim, ROOM);
+        _ = [leader, other].map(|node| sim.inject(Fault::LongLink(node, far, secs(2))));
+        sim.run_for(secs(15));
+        let cut = sim.inject(Fault::partition(&[leader], &[other]));
+        let write = sim.new_append(ROOM, "only the leader has this");
+        sim.send_to(leader, write);
+        sim.run_for(ms(20));
+        let crash = sim.inject(Fault::Kill(leader));
+        [cut, crash].iter().for_each(|it| sim.heal(it));
+        sim.run_for(ms(100));
+        let is_met = |sim: &mut Sim| {
+            sim.host(other).unwrap().peers().iter().any(|it| it.node == leader && it.up)
+        };
+        assert!(sim.run_until(ms(10), secs(3), is_met));
+        assert!(sim.run_until(ms(10), secs(1), |sim| sim.leader(ROOM).is_some()));
+    });
+}
