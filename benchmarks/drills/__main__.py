@@ -37,7 +37,10 @@ def parse_options():
     parser.add_argument("--away", type=int, default=60, help="the seconds before a `return-*` drill's node returns")
     parser.add_argument("--back", type=int, default=140, help="the seconds of load after that")
     parser.add_argument("--peak-nodes", type=int, choices=(4, 12), default=4, help="of a `peak-*` drill; twelve are in three racks")
-    parser.add_argument("--survivors-hold", type=float, help="as `--holds`, without `peak-overload`'s victims")
+    parser.add_argument("--peak-shape", choices=list(peak.SHAPES), default="chat", help="the load of a `peak-*` drill")
+    parser.add_argument("--preload", default="4.4GB", help="the size of `fleet`'s store")
+    parser.add_argument("--survivors", type=float, nargs=2, metavar=("HOLD", "PEAK"),
+                        help="the writes/s that hold without a `peak-*` drill's victims, and the most served; default: search")
     parser.add_argument("--rebuild", type=int, default=90, help="the seconds of load that `peak-destroy` allows its rebuild")
     parser.add_argument("--cores-per-node", type=int, help="default: as many as there are, up to 4")
     parser.add_argument("--no-cgroups", action="store_true", help="limit memory by `memory` alone, as data on a tmpfs needs")

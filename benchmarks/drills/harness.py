@@ -9,6 +9,7 @@ import functools
 import json
 import os
 import shutil
+import ssl
 import statistics
 import subprocess
 import sys
@@ -23,6 +24,7 @@ from cluster import memory_cgroup
 
 ROOT = Path(__file__).resolve().parents[2]
 CHAT = (ROOT / "workloads/chat.toml").read_text()
+FLEET = (ROOT / "workloads/fleet.toml").read_text()
 CORES = sorted(os.sched_getaffinity(0))
 MB = 1e6
 
@@ -87,6 +89,7 @@ class Node:
                 self.cores, "node", "--data-dir", self.dir, "--listen", self.addr, "--http", self.http,
                 "--join", self.cluster.seeds, "--config", self.cluster.dir / "node.toml",
                 *(["--rack", self.rack] if self.rack else []),
+                *(["--certs", self.cluster.certs] if self.cluster.is_secured else []),
                 cgroup=self.cgroup, stderr=log, env=os.environ | shim | {"RUNTIME_DIRECTORY": str(self.tmpfs)},
             )
 
@@ -118,8 +121,9 @@ class Node:
         subprocess.run(["nft", "delete table ip cut"], check=True)
 
     def get(self, path):
+        tls = self.cluster.tls
         try:
-            with urllib.request.urlopen(f"http://{self.http}{path}", timeout=2) as reply:
+            with urllib.request.urlopen(f"{'https' if tls else 'http'}://{self.http}{path}", timeout=2, context=tls) as reply:
                 return reply.read().decode()
         except OSError:
             return None
@@ -147,9 +151,12 @@ class Node:
 class Cluster:
     """`config` is the nodes' TOML. The cores are divided by `room_for`, which defaults to `nodes`.
     With `disk_mb`, each node has a disk of that size to itself, in memory.
-    With `memory_cap`, each has a cgroup of that many bytes. With `racks`, the nodes are divided among so many."""
+    With `memory_cap`, each has a cgroup of that many bytes. With `racks`, the nodes are divided among so many.
+    If it `is_secured`, every connection has mutual TLS."""
 
-    def __init__(self, nodes, shards, room_for=None, disk_mb=None, memory_cap=None, racks=None, cores_each=None, **config):
+    def __init__(self, nodes, shards, room_for=None, disk_mb=None, memory_cap=None, racks=None, cores_each=None,
+                 is_secured=False, **config):
+        self.is_secured, self.tls, self.env = is_secured, None, os.environ
         self.size, self.shards, self.disk_mb, self.config = nodes, shards, disk_mb, config
         self.memory_cap, self.racks, self.cgroups = memory_cap, racks, contextlib.ExitStack()
         room_for, spare = room_for or nodes, len(CORES) - max(1, min(4, len(CORES) // 4))
@@ -168,6 +175,8 @@ class Cluster:
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source], check=True)
         settings = (f"{key} = {json.dumps(value)}\n" for key, value in self.config.items())
         (self.dir / "node.toml").write_text("".join(settings))
+        if self.is_secured:
+            self.make_certificates()
         start = time.time()
         for _ in range(self.size):
             self.add_node()
@@ -189,6 +198,16 @@ class Cluster:
         shutil.rmtree(self.tmpfs)
         self.cgroups.close()
 
+    def make_certificates(self):
+        """All nodes share one, and so do all callers."""
+        self.certs, hosts = self.dir / "certs", ",".join(f"127.0.1.{number + 1}" for number in range(self.size))
+        for args in ["ca"], ["node", "--host", hosts], ["client", "drill", "--role", "admin", "--prefix", ""]:
+            subprocess.run([options.binary, "cert", *args, "--dir", self.certs], check=True, capture_output=True)
+        ca, cert, key = (str(self.certs / name) for name in ("ca.crt", "client.drill.crt", "client.drill.key"))
+        self.env = os.environ | {"FLOTILLA_TLS_CA": ca, "FLOTILLA_TLS_CERT": cert, "FLOTILLA_TLS_KEY": key}
+        self.tls = ssl.create_default_context(cafile=ca)
+        self.tls.load_cert_chain(cert, key)
+
     def add_node(self):
         first = len(self.nodes) * self.cores_each % len(self.node_cores)
         cores = self.node_cores[first:first + self.cores_each]
@@ -196,7 +215,7 @@ class Cluster:
 
     def admin(self, *args):
         command = [options.binary, *map(str, args), "--addr", self.seeds, "--json"]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        return subprocess.run(command, check=True, capture_output=True, text=True, env=self.env).stdout
 
     def status(self):
         return json.loads(self.admin("status"))
@@ -226,9 +245,8 @@ class Cluster:
             time.sleep(warmup)
         return self.loads[-1]
 
-    def find_rate(self, start):
-        flags = "--find-rate", "--rate", start, "--duration", "3s", "--warmup", "1s"
-        self.loads.append(Load(self, CHAT, *flags))
+    def find_rate(self, start, *flags, workload=CHAT):
+        self.loads.append(Load(self, workload, "--find-rate", "--rate", start, "--duration", "3s", "--warmup", "1s", *flags))
         search = self.loads[-1].result()
         for step in search["steps"]:
             detail(*(f"{step[key]:.0f}" for key in ("rate", "writes_per_s", "write_p99_ms", "errors")))
@@ -245,7 +263,7 @@ class Load:
         metrics = ",".join(node.http for node in cluster.nodes)
         with open(self.output, "w") as output:
             self.process = spawn(cluster.load_cores, "bench", "--addr", cluster.seeds, "--metrics", metrics,
-                                 "--workload", file, "--json", *flags, stdout=output)
+                                 "--workload", file, "--json", *flags, stdout=output, env=cluster.env)
 
     def is_running(self):
         return self.process.poll() is None

@@ -3,6 +3,7 @@
 
 idle     times `flotilla local`, then measures what the cluster costs at rest, and when many clients start
 load     runs `chat` at each of the given rates
+restart  kills all nodes and starts them again, and times that until every replica knows its leader
 faults   pauses, cuts off and kills a node, a rack and all nodes, judged by `faults observe`.
          It changes the firewall, so run it as root under `unshare --net`
 """
@@ -15,7 +16,8 @@ import signal
 import subprocess
 import time
 import urllib.request
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 RACKS = 10
@@ -23,6 +25,7 @@ CLIENTS = 1000
 IDLE_S = 10
 FAULT_S = 8
 FAULT_GAP_S = 12
+RESTARTS = 3
 
 
 def metric(http, name):
@@ -158,6 +161,30 @@ def load():
             print(f"load average {os.getloadavg()[0]:.0f}", flush=True)
 
 
+def await_own_leaders(node):
+    """`status` would not do: a cluster of 1,000 nodes is surveyed only every 4 s."""
+    while True:
+        with suppress(OSError):
+            urllib.request.urlopen(f"http://{node.http}/readyz").close()
+            if metric(node.http, "flotilla_leaderless") == 0:
+                return
+        time.sleep(0.1)
+
+
+def restart():
+    with cluster() as (nodes, seeds), ThreadPoolExecutor(16) as threads:
+        for _ in range(RESTARTS):
+            kill(nodes)
+            began = time.time()
+            list(threads.map(lambda node: node.start(seeds), nodes))
+            started = time.time()
+            list(threads.map(await_own_leaders, nodes))
+            led, cpu_s = time.time(), sum(cpu_seconds(node.process.pid) for node in nodes)
+            print(f"{len(nodes)} nodes were all started after {started - began:.1f} s, and all led after {led - began:.1f} s,",
+                  f"with {1e3 * cpu_s / len(nodes):.0f} ms of CPU each", flush=True)
+            time.sleep(args.settle)
+
+
 def cut_off(nodes):
     ips = "{" + ",".join(node.ip for node in nodes) + "}"
     rules = f"ip saddr {ips} ip daddr != {ips} drop; ip daddr {ips} ip saddr != {ips} drop;"
@@ -198,7 +225,7 @@ def faults():
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-parser.add_argument("run", choices=["idle", "load", "faults"])
+parser.add_argument("run", choices=["idle", "load", "restart", "faults"])
 parser.add_argument("dir", type=Path, help="a new directory for the nodes' data, deleted after a run that succeeds")
 parser.add_argument("--binary", default="target/release/flotilla")
 parser.add_argument("--judge", default="target/release/faults")
@@ -212,5 +239,5 @@ parser.add_argument("--rates", type=int, nargs="+", default=[2000])
 args = parser.parse_args()
 
 args.dir.mkdir(parents=True)
-{"idle": idle, "load": load, "faults": faults}[args.run]()
+{"idle": idle, "load": load, "restart": restart, "faults": faults}[args.run]()
 shutil.rmtree(args.dir)
