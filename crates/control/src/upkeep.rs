@@ -264,9 +264,9 @@ async fn invite_the_missing<L: LocalNode>(node: &Shared<L>) {
                 expected.extend(spread::dead_seats(&map, me).map(|seat| seat.id));
             }
         }
-        let up: BTreeSet<_> =
-            node.local.peers().iter().filter(|it| it.up).map(|it| it.node).collect();
-        let missing = expected.difference(&up).filter_map(|&id| map.node(id));
+        // One that has a link knows its cluster. After a restart of all, calls to those would only slow their checks.
+        let heard = BTreeSet::from_iter(node.local.peers_heard());
+        let missing = expected.difference(&heard).filter_map(|&id| map.node(id));
         join_all(missing.map(|seat| invite(node, seat)).collect::<Vec<_>>()).await;
     }
 }
@@ -294,7 +294,9 @@ async fn invite<L>(node: &Shared<L>, seat: &NodeInfo) {
 
 /// A neighbour may be silent because it is dead, or takes this node for removed.
 async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
-    timeout(LOOK_EVERY, spread::ask_if_removed(node, &seat.addr)).await.ok();
+    if !node.local.peers_heard().contains(&seat.id) {
+        timeout(LOOK_EVERY, spread::ask_if_removed(node, &seat.addr)).await.ok();
+    }
     if silent_for >= node.settings.dead_after && seat.state.holds_replicas() {
         tell(node, Kind::Silent(seat.id.0)).await;
     }

@@ -114,7 +114,7 @@ impl ClusterMap {
         epochs.retain(|&start| start != EpochStart::default());
         let max_neighbours = input.varint()? as usize;
         let nodes = list(input, node)?;
-        let targets: Vec<_> = list(input, replicas)?;
+        let targets = targets(input)?;
         let previous = list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?;
         let splits: Vec<_> = list(input, token)?;
         let equal_shards = targets.len().saturating_sub(splits.len() + 1) as u32;
@@ -148,11 +148,8 @@ impl ClusterMap {
             },
         };
         map.roles = map.preferences.roles(&map.nodes);
-        let named = map
-            .targets
-            .iter()
-            .flat_map(|target| target.iter())
-            .chain(map.standbys.iter().flatten());
+        let highest = map.targets.iter().flat_map(|target| target.0).max();
+        let named = highest.iter().chain(map.standbys.iter().flatten());
         let consistent = input.is_empty()
             && [0, map.targets.len()].contains(&map.standbys.len())
             && map.epochs.is_sorted_by(|earlier, later| earlier.epoch() < later.epoch())
@@ -414,6 +411,7 @@ fn standby(input: &mut Decoder) -> Result<Option<NodeId>, Malformed> {
     Ok(Some(NodeId(input.varint32()?)).filter(|node| node.0 != 0))
 }
 
+#[inline]
 fn node_id(input: &mut Decoder) -> Result<NodeId, Malformed> {
     match input.varint32()? {
         0 => Err(Malformed("a node's id is 0")),
@@ -421,12 +419,27 @@ fn node_id(input: &mut Decoder) -> Result<NodeId, Malformed> {
     }
 }
 
+#[inline]
 fn replicas(input: &mut Decoder) -> Result<Replicas, Malformed> {
     let count = input.varint()?;
     if !(1..=REPLICAS as u64).contains(&count) {
         return Err(Malformed("a shard has too many replicas, or none"));
     }
-    (0..count).map(|_| node_id(input)).collect()
+    let mut nodes = [NodeId(0); REPLICAS];
+    for node in &mut nodes[..count as usize] {
+        *node = node_id(input)?;
+    }
+    Ok(Replicas(nodes))
+}
+
+/// Nearly all of a large map, which a node decodes several times as it starts.
+fn targets(input: &mut Decoder) -> Result<Vec<Replicas>, Malformed> {
+    let count = input.varint()?;
+    let mut targets = Vec::with_capacity(input.0.len().min(count as usize));
+    for _ in 0..count {
+        targets.push(replicas(input)?);
+    }
+    Ok(targets)
 }
 
 fn node(input: &mut Decoder) -> Result<NodeInfo, Malformed> {

@@ -11,6 +11,7 @@ mod layout;
 mod leaders;
 mod lineage;
 mod map;
+mod node_set;
 mod plan;
 mod preferences;
 mod rebalance;
@@ -25,6 +26,7 @@ pub use lineage::{DiskNames, Lineage, Naming};
 pub use map::{
     ClusterMap, Delta, DeltaError, Hold, NodeInfo, NodeState, REPLICAS, Replicas, leap_past,
 };
+pub use node_set::NodeSet;
 pub use plan::{Planner, plan};
 pub use preferences::{BadWeight, Preferences, Role, Weight};
 pub use rebalance::{Burden, FILL, Measures};

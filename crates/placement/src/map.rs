@@ -68,7 +68,7 @@ impl NodeState {
 
 /// A shard's nodes: the preferred leader, then its successors by rank.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Replicas([NodeId; REPLICAS]);
+pub struct Replicas(pub(crate) [NodeId; REPLICAS]);
 
 impl Replicas {
     /// Whether both name the same nodes, in any order.
@@ -405,7 +405,8 @@ impl ClusterMap {
     /// The shards whose target includes `node`, the directory among them.
     pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         let targets = self.shards().zip(&self.targets);
-        targets.filter(move |(_, target)| target.contains(&node)).map(|(shard, _)| shard)
+        let is_there = move |Replicas(nodes): &Replicas| node.0 != 0 && nodes.contains(&node);
+        targets.filter(move |(_, target)| is_there(target)).map(|(shard, _)| shard)
     }
 
     /// A delta to the next version that changes nothing yet.

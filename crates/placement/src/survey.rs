@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use flotilla_types::{NodeId, ShardId};
 
 use crate::shares::rack_numbers;
-use crate::{ClusterMap, REPLICAS};
+use crate::{ClusterMap, NodeSet, REPLICAS};
 
 /// A node's part in the map's targets and standbys. The directory brings neighbours, but is not counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +30,43 @@ impl ClusterMap {
             }
         }
         survey
+    }
+
+    /// The shards of which `node` is meant to hold a voter or the standby. Some may come twice.
+    pub fn wanted_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        let standbys = self.shards().zip(&self.standbys).filter(move |it| *it.1 == Some(node));
+        self.shards_on(node).chain(standbys.map(|(shard, _)| shard))
+    }
+
+    /// The nodes that `node` shares a shard with, or did before a move that is not yet confirmed. It is one of them.
+    pub fn fellow_holders(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let mut nodes = NodeSet::default();
+        for shard in self.wanted_on(node) {
+            nodes.extend(self.replicas(shard).iter().copied().chain(self.standby(shard)));
+        }
+        for (&shard, previous) in &self.previous {
+            let present = || self.replicas(shard).iter().copied().chain(self.standby(shard));
+            if previous.contains(&node) || present().any(|it| it == node) {
+                nodes.extend(previous.iter().copied().chain(present()));
+            }
+        }
+        nodes.into()
+    }
+
+    /// Whether a chain of nodes that share a target leads from `node` to the directory.
+    pub fn is_linked_to_directory(&self, node: NodeId) -> bool {
+        let (mut linked, mut has_grown) = (vec![false; self.nodes.len() + 1], true);
+        linked[self.replicas(ShardId::DIRECTORY)[0].0 as usize] = true;
+        while !linked[node.0 as usize] && std::mem::take(&mut has_grown) {
+            for target in &self.targets {
+                if target.iter().any(|it| linked[it.0 as usize]) {
+                    for it in target.iter() {
+                        has_grown |= !std::mem::replace(&mut linked[it.0 as usize], true);
+                    }
+                }
+            }
+        }
+        linked[node.0 as usize]
     }
 
     /// The shards that lack a replica, or keep one on a node that is dead, leaving or removed,
@@ -67,5 +104,43 @@ impl ClusterMap {
 
     fn count_shards(&self, test: impl Fn(&[NodeId]) -> bool) -> u32 {
         self.targets[..self.shard_count() as usize].iter().filter(|it| test(it)).count() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{ClusterId, Incarnation};
+
+    use super::*;
+    use crate::{Delta, NodeInfo, NodeState};
+
+    /// Shard 0 is moving from node 9 to node 8. Nodes 6 to 8 reach the directory only through the others' shards.
+    fn chain() -> ClusterMap {
+        let node = |id| NodeInfo {
+            id: NodeId(id),
+            addr: format!("node-{id}"),
+            rack: String::new(),
+            incarnation: Incarnation(1),
+            state: NodeState::Active,
+        };
+        let mut map = crate::found(ClusterId(1), (1..=9).map(node).collect(), 3, 16).unwrap();
+        let target = |nodes: [u32; 3]| nodes.into_iter().map(NodeId).collect();
+        map.targets = [[6, 7, 9], [4, 5, 6], [2, 3, 4], [1, 2, 3]].map(target).into();
+        let targets = vec![(ShardId(0), target([6, 7, 8]))];
+        map.apply(&Delta { targets, ..map.next_delta() }).unwrap();
+        map
+    }
+
+    #[test]
+    fn a_moving_shard_makes_fellows_of_its_old_nodes_and_its_new_ones() {
+        let fellows = |id| Vec::from_iter(chain().fellow_holders(NodeId(id)).iter().map(|it| it.0));
+        assert_eq!([8, 9].map(fellows), [[6, 7, 8, 9]; 2]);
+        assert_eq!(fellows(4), [2, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn a_node_is_linked_to_the_directory_through_any_chain_of_targets() {
+        let is_linked = |id| chain().is_linked_to_directory(NodeId(id));
+        assert_eq!([1, 8, 9].map(is_linked), [true, true, false]);
     }
 }

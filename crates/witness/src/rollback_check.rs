@@ -268,10 +268,13 @@ impl RollbackCheck {
         std::mem::take(&mut self.outbox)
     }
 
+    /// The peers that have a link and are not silent, whether or not they have been admitted.
+    pub fn heard(&self) -> impl Iterator<Item = NodeId> {
+        self.sessions.iter().filter(|(_, session)| session.is_heard()).map(|(&peer, _)| peer)
+    }
+
     fn cross_check(&mut self) {
-        let is_open = self.is_open();
-        let heard = self.sessions.iter().filter(|(_, session)| session.is_heard());
-        let heard: Vec<NodeId> = heard.map(|(&peer, _)| peer).collect();
+        let (is_open, heard) = (self.is_open(), Vec::from_iter(self.heard()));
         for (&node, session) in self.sessions.iter_mut().filter(|(_, session)| session.is_heard()) {
             let Some(boot) = session.boot else { continue };
             let Session { incarnation, predecessor, .. } = *session;

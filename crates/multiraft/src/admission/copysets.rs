@@ -95,7 +95,9 @@ impl Copysets {
     }
 
     pub fn follow(&mut self, map: &Arc<ClusterMap>) {
-        if self.map.as_ref().is_none_or(|known| known.version() != map.version()) {
+        // A rebuild has many versions that only say which moves have ended.
+        let layout = |map: &ClusterMap| (map.moves_version(), map.shard_count());
+        if self.map.as_deref().is_none_or(|known| layout(known) != layout(map)) {
             self.places = vec![None; map.shard_count() as usize];
             self.map = Some(map.clone());
             let idle = self.all.iter_mut().filter(|it| it.in_flight() == 0 && !it.is_slow());

@@ -22,6 +22,11 @@ impl Supervisor {
         self.neighbours.clone()
     }
 
+    /// The peers that have a link and are not silent. Some may have yet to pass the gate.
+    pub fn peers_heard(&self) -> Vec<NodeId> {
+        self.gate.check.heard().collect()
+    }
+
     /// Those that a shard may wait for, which leaves out the standby region.
     pub(super) fn near_neighbours(&self) -> impl Iterator<Item = &NodeId> {
         self.neighbours.iter().filter(|&&node| !self.peers.is_far(node))

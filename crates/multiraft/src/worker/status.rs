@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use flotilla_placement::NodeSet;
 use flotilla_shard::MaxAgeHistory;
 use flotilla_types::{MaxAgeRules, NodeId, ShardId};
 
 use super::Worker;
 use super::env::Env;
-use crate::{Kept, Map, Outlook, Pledge, Report, ShardReport};
+use crate::{Kept, Outlook, Pledge, Report, ShardReport};
 
 impl Worker {
     pub const REPORT_PARTS: usize = 16;
@@ -45,17 +46,14 @@ impl Worker {
 
     /// The nodes that have any of its shards, or are meant to. It walks the map, so not under the lock.
     pub(super) fn find_neighbours(&mut self, env: &Env) -> BTreeSet<NodeId> {
-        let mut nodes = Map::default();
-        let mut add = |more: &[NodeId]| nodes.extend(more.iter().map(|&node| (node, ())));
-        self.replicas.member_nodes().for_each(&mut add);
-        let shards = env.map.into_iter().flat_map(|map| map.shards());
-        for shard in shards.filter(|&shard| self.replicas.stripes().contains(shard)) {
-            if env.is_wanted_here(shard) || self.replicas.holds(shard) {
-                add(env.target(shard));
-                add(env.standby(shard).as_slice());
-            }
+        let (mut nodes, stripes) = (NodeSet::default(), self.replicas.stripes());
+        let wanted = env.map.into_iter().flat_map(|map| map.wanted_on(env.me.node));
+        let wanted = wanted.filter(|&shard| stripes.contains(shard)).map(|shard| (shard, &[][..]));
+        for (shard, members) in wanted.chain(self.replicas.member_nodes()) {
+            nodes.extend(members.iter().chain(env.target(shard)).copied());
+            nodes.extend(env.standby(shard));
         }
-        nodes.into_keys().collect()
+        nodes.into()
     }
 
     pub fn departed_reports(&self, shards: &[ShardId]) -> Vec<(ShardId, ShardReport)> {

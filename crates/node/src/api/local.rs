@@ -177,6 +177,10 @@ impl LocalNode for Local {
         self.0.status().unwrap_or_default().peers
     }
 
+    fn peers_heard(&self) -> Vec<NodeId> {
+        self.0.status().unwrap_or_default().peers_heard
+    }
+
     async fn purge(&self, ticket: u64, seal: bool) -> Option<(u64, bool)> {
         self.1.purges.ask(ticket, seal).await
     }

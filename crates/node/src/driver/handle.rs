@@ -58,6 +58,7 @@ pub struct Status {
     pub peers: Vec<PeerReport>,
     /// The peers that matter now. Others have left, or no longer share a shard with this node.
     pub neighbours: Vec<NodeId>,
+    pub peers_heard: Vec<NodeId>,
     pub condition: Condition,
     /// See [`Supervisor::awaited_peers`].
     pub awaited_peers: BTreeMap<AwaitedPeer, u64>,
@@ -69,6 +70,7 @@ impl Status {
             counters: host.counters(),
             peers: host.peers(),
             neighbours: host.neighbours(),
+            peers_heard: host.peers_heard(),
             condition: host.condition(),
             awaited_peers: host.awaited_peers(),
         }

@@ -23,7 +23,7 @@ impl MemberNodes {
 
 impl Replicas {
     /// For each replica. It reads only those that have changed since the last call.
-    pub fn member_nodes(&mut self) -> impl Iterator<Item = &[NodeId]> {
+    pub fn member_nodes(&mut self) -> impl Iterator<Item = (ShardId, &[NodeId])> {
         let MemberNodes { by_shard, outdated } = &mut self.member_nodes;
         for shard in std::mem::take(outdated) {
             self.out.counters.memberships_read += 1;
@@ -32,6 +32,6 @@ impl Replicas {
                 None => by_shard.remove(&shard),
             };
         }
-        by_shard.values().map(SmallVec::as_slice)
+        by_shard.iter().map(|(&shard, nodes)| (shard, nodes.as_slice()))
     }
 }

@@ -12,15 +12,19 @@ mod subscribing;
 pub mod unary;
 mod write_many;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::response::IntoResponse;
 use axum::routing::any;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server;
 use flotilla_proto::{DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
 use futures::stream::BoxStream;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use tonic::Status;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -39,13 +43,6 @@ pub fn services(front: Arc<Front>) -> Routes {
     let health = health::service(reporter.clone());
     tokio::spawn(tend(front.clone(), reporter));
     tokio::spawn(crate::groups::metrics::keep_up_to_date(front.clone()));
-    let reflection = || {
-        tonic_reflection::server::Builder::configure()
-            .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
-            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-    };
-    let reflection_v1 = reflection().build_v1().expect("the descriptors were built with us");
-    let reflection_v1alpha = reflection().build_v1alpha().expect("so were these");
     let backup = BackupServer::new(BackupService::new(front.clone()));
     let lasting = Router::new()
         .route(
@@ -64,13 +61,27 @@ pub fn services(front: Arc<Front>) -> Routes {
             "/flotilla.v1.Feed/LedChanges",
             any(async |front, call| respond(subscribing::led_changes(front, call))),
         )
+        .route("/grpc.reflection.v1.ServerReflection/{*method}", any(reflect))
+        .route("/grpc.reflection.v1alpha.ServerReflection/{*method}", any(reflect))
         .merge(groups::routes())
         .with_state(front.clone());
     Routes::from(Routes::default().into_axum_router().merge(lasting))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(health)
-        .add_service(reflection_v1)
-        .add_service(reflection_v1alpha)
+}
+
+/// The descriptors are decoded at the first call, since that takes milliseconds of every start.
+async fn reflect(call: Request) -> impl IntoResponse {
+    static SERVICES: LazyLock<Routes> = LazyLock::new(|| {
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        Routes::new(reflection().build_v1().expect("the descriptors were built with us"))
+            .add_service(reflection().build_v1alpha().expect("so were these"))
+    });
+    TowerToHyperService::new(SERVICES.clone()).call(call).await
 }
 
 async fn tend(front: Arc<Front>, health: HealthReporter) {

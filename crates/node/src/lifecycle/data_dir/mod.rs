@@ -140,11 +140,12 @@ impl DataDir {
         // Whatever the stamp says, this incarnation must not carry on with a fresh log.
         let least = BatchNo((absent == Some(flotilla_wal::DIRECTORY)).into());
         let must_reach = custody.must_reach().max(least);
-        let unplaced = match stored_map(&*disk) {
+        let map = stored_map(&*disk);
+        let was_blank = !custody.has_log() && matches!(map, Ok(None));
+        let unplaced = match map {
             Err(ControlError::Damaged(damage)) => Some(damage),
             _ => None,
         };
-        let was_blank = !custody.has_log() && matches!(stored_map(&*disk), Ok(None));
         let custody = Arc::new(Mutex::new(custody));
         Ok((
             DataDir {
