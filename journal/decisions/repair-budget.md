@@ -45,6 +45,8 @@ Windows do not stay within 50 ms. Three causes were seen in profiles, and none w
 - Snapshots are installed in a bunch after each checkpoint.
 - Reports on the rebuild walk every replica, which took about 3% of a core.
 
+[A later run](../runs/the-peak-again.md#a-rebuild) found more causes, and dealt with some.
+
 ## Tests
 
 `returns::a_rebuild_adds_a_learner_only_when_its_snapshot_is_among_the_next`, the unit tests of `catch_up/budget.rs` and `catch_up/moves.rs`, and the drill `peak-destroy`.

@@ -1,6 +1,6 @@
 # A resync is a list, and visits only the exceptions
 
-It supersedes the resync of [a failure and a return](failures-and-returns.md).
+It supersedes the resync of [a failure and a return](failures-and-returns.md). [Convoys](convoys.md) have since raised the scan's floor, and let peers share it.
 
 ## The problem
 

@@ -23,7 +23,7 @@ Three clusters ran at a time before, and four after, so the later runs shared mo
 
 A rate *holds* if p99 is within 25 ms. The survivors could serve all of the 120% with longer waits, so that case is no true overload.
 `peak-destroy` could not run on that machine, which had no `nft`. Its figures from a shared one are with [the repair budget](../decisions/repair-budget.md#each-change-by-itself).
-Twelve nodes, `fleet` and the restart of 1,000 nodes were not measured.
+Twelve nodes, `fleet` and the restart of 1,000 nodes were not measured. [A later run](the-peak-again.md) has them.
 
 ## Two trials
 
