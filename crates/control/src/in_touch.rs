@@ -1,85 +1,93 @@
-//! When a node of the standby region last knew all that home had to say of its copies.
+//! How old a far node's copies may be, which is what `promote` would lose.
 //!
-//! Only the map can tell a far node that a copy is behind. A stored map with no such record is evidence only for a
-//! moment at which it was home's newest, and the node heard home. So this moment stands still while the link is cut,
-//! while most of home is out of reach, and while the node's disk is full or hangs. `promote` counts its loss from it.
+//! Hearing from home proves nothing about a copy: its leader may be out of reach, the disk may be full, or the frames
+//! may have lain in a socket while the process was paused. So a far node asks each leader when its copy last had all
+//! that was committed. It counts the answer back from the moment at which it *asked*, so no delay makes a copy seem
+//! newer. Without answers, a copy only grows older.
 
-use std::collections::BTreeSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
-use flotilla_multiraft::PeerReport;
 use flotilla_placement::ClusterMap;
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::control::Shared;
-use crate::{LocalNode, Membership, spread};
+use crate::dial::{FAN_OUT, call};
+use crate::{LocalNode, Membership, names, wire};
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const ASK_EVERY: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// For each of some shards, a moment by which its far copy is known to have every committed write.
+#[derive(Default)]
+pub(crate) struct CurrentAt(Mutex<HashMap<ShardId, Instant>>);
+
+impl CurrentAt {
+    /// Each age was measured at some time after `asked_at`.
+    pub fn note(&self, asked_at: Instant, ages: impl IntoIterator<Item = (ShardId, Duration)>) {
+        let mut moments = self.0.lock();
+        for (shard, age) in ages {
+            if let Some(moment) = asked_at.checked_sub(age) {
+                moments.entry(shard).and_modify(|it| *it = moment.max(*it)).or_insert(moment);
+            }
+        }
+    }
+
+    /// Forgets the shards whose standby `map` has moved, or that it has given none.
+    pub fn forget_moved(&self, old: &ClusterMap, map: &ClusterMap) {
+        self.0.lock().retain(|&shard, _| map.standby(shard) == old.standby(shard));
+    }
+
+    /// What a node at home tells `asker` of its copies.
+    pub fn answer(&self, map: &ClusterMap, asker: NodeId) -> wire::FarAges {
+        let moments = self.0.lock();
+        let theirs = moments.iter().filter(|&(&shard, _)| map.standby(shard) == Some(asker));
+        let age =
+            |(shard, at): (&ShardId, &Instant)| (shard.0, at.elapsed().as_millis() as u64 + 1);
+        wire::FarAges { age_ms: theirs.map(age).collect() }
+    }
+
+    /// The age of the oldest copy that `map` keeps on `node`. `None` if it has none, or one of unknown age.
+    pub fn oldest(&self, map: &ClusterMap, node: NodeId) -> Option<Duration> {
+        let moments = self.0.lock();
+        let shards = (0..map.shard_count()).map(ShardId);
+        let ours = shards.filter(|&shard| map.standby(shard) == Some(node));
+        // `None` is less than any moment.
+        Some(ours.map(|shard| moments.get(&shard)).min()??.elapsed())
+    }
+}
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
-    let (mut version, mut home) = (0, BTreeSet::new());
+    let mut old = node.member().map;
     loop {
-        node.rest(LOOK_EVERY).await;
+        node.rest(ASK_EVERY).await;
         let Membership { node: me, map } = node.member();
-        if !map.role(me).is_far {
-            *node.in_touch_at.lock() = None;
+        if map.version() != old.version() {
+            node.far_copies.forget_moved(&old, &map);
+            old = map.clone();
+        }
+        if !map.role(me).has_standbys {
             continue;
         }
-        if version != map.version() {
-            (version, home) = (map.version(), neighbours_at_home(&map, me));
-        }
-        let moment = silence(&home, &node.local.peers(), version)
-            .and_then(|silence| Instant::now().checked_sub(silence));
-        let mut in_touch_at = node.in_touch_at.lock();
-        *in_touch_at = moment.or(*in_touch_at);
+        let at_home =
+            node.local.peers().into_iter().filter(|it| it.up && !map.role(it.node).is_far);
+        let ask = |home| ask(node, &map, me, home);
+        stream::iter(at_home.map(|it| it.node)).for_each_concurrent(FAN_OUT, ask).await;
     }
 }
 
-fn neighbours_at_home(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {
-    let mut neighbours = spread::neighbours(map, me);
-    neighbours.retain(|&node| map.role(node).has_voters);
-    neighbours
-}
-
-/// How long ago a majority of `home` was last heard. `None` if none was, or if any has told of a later map than `stored`.
-fn silence(home: &BTreeSet<NodeId>, peers: &[PeerReport], stored: u64) -> Option<Duration> {
-    let heard = || peers.iter().filter(|peer| home.contains(&peer.node));
-    let mut silences = Vec::from_iter(heard().map(|peer| peer.silent_for));
-    silences.sort_unstable();
-    let is_newest = heard().all(|peer| peer.map_version <= stored);
-    silences.get(home.len() / 2).copied().filter(|_| is_newest)
-}
-
-#[cfg(test)]
-mod tests {
-    use flotilla_types::Incarnation;
-
-    use super::*;
-
-    /// Nodes 1 to 3 are at home. Each peer is its id, its map's version and its seconds of silence.
-    fn silence_at_version_7(peers: &[(u32, u64, u64)]) -> Option<u64> {
-        let peer = |&(node, map_version, seconds): &(u32, u64, u64)| PeerReport {
-            node: NodeId(node),
-            up: seconds == 0,
-            retiring: false,
-            incarnation: Incarnation(1),
-            map_version,
-            silent_for: Duration::from_secs(seconds),
-        };
-        let peers = Vec::from_iter(peers.iter().map(peer));
-        silence(&[1, 2, 3].map(NodeId).into(), &peers, 7).map(|it| it.as_secs())
-    }
-
-    #[test]
-    fn a_far_node_is_in_touch_only_while_it_hears_most_of_home() {
-        assert_eq!(silence_at_version_7(&[(1, 7, 0), (2, 7, 0), (3, 6, 900)]), Some(0));
-        assert_eq!(silence_at_version_7(&[(1, 7, 0), (2, 7, 40), (3, 7, 50), (4, 7, 0)]), Some(40));
-        assert_eq!(silence_at_version_7(&[(1, 7, 0), (4, 7, 0), (5, 7, 0)]), None);
-    }
-
-    #[test]
-    fn a_far_node_that_has_not_stored_the_newest_map_is_not_in_touch() {
-        assert_eq!(silence_at_version_7(&[(1, 7, 0), (2, 7, 0), (3, 8, 0)]), None);
-    }
+async fn ask<L>(node: &Shared<L>, map: &ClusterMap, me: NodeId, home: NodeId) {
+    let Some(seat) = map.node(home) else { return };
+    let request = names::to_node(wire::FarAgesRequest { node: me.0 }, map, home);
+    let asked_at = Instant::now();
+    let answer = call(&node.settings.dialer, &seat.addr, ASK_TIMEOUT, |mut home| async move {
+        home.age_far_copies(request).await
+    });
+    let ages = answer.await.unwrap_or_default().age_ms.into_iter();
+    let ages = ages.filter(|&(shard, _)| shard < map.shard_count());
+    node.far_copies
+        .note(asked_at, ages.map(|(shard, ms)| (ShardId(shard), Duration::from_millis(ms))));
 }

@@ -278,7 +278,15 @@ impl Survey {
             self.reports.values().map(|it| it.standbys_behind).fold(0, u32::saturating_add);
         let lag_ms = self.reports.values().map(|it| it.standby_lag_ms).max().unwrap_or(0);
         let shards_behind = by_map.max(by_leaders).min(map.shard_count());
-        (!racks.is_empty()).then_some(v1::Standby { racks, shards_behind, lag_ms })
+        let oldest_copy_ms = self.oldest_far_copy(map).map(|it| it.as_millis() as u64);
+        (!racks.is_empty()).then_some(v1::Standby { racks, shards_behind, lag_ms, oldest_copy_ms })
+    }
+
+    /// Its [age](crate::in_touch), among the nodes that answered. `None` if any of them cannot say.
+    pub fn oldest_far_copy(&self, map: &ClusterMap) -> Option<Duration> {
+        let holders = BTreeSet::from_iter(map.shards().filter_map(|shard| map.standby(shard)));
+        let ages = holders.iter().filter_map(|it| self.reports.get(it)).map(|it| it.alone_for_ms);
+        ages.collect::<Option<Vec<_>>>()?.into_iter().max().map(Duration::from_millis)
     }
 
     fn node_status(
@@ -383,13 +391,13 @@ pub(crate) async fn own_report<L: LocalNode>(
         peers.map(|peer| peer.node().0).collect()
     };
     let stalled = report.stalled.iter().filter(|(shard, _)| *shard != ShardId::DIRECTORY);
-    let in_touch_at = *node.in_touch_at.lock();
+    let oldest_copy = node.far_copies.oldest(&node.seat.membership()?.map, me);
     Some(wire::NodeReport {
         id: me.0,
         incarnation: Some(node.incarnation.0),
         standbys_behind: report.standbys.behind,
         standby_lag_ms: report.standbys.lag.as_millis() as u64,
-        alone_for_ms: in_touch_at.map(|it| it.elapsed().as_millis() as u64),
+        alone_for_ms: oldest_copy.map(|it| it.as_millis() as u64),
         release: node.settings.build.release.into(),
         commit: node.settings.build.commit.into(),
         newest_format: FormatVersion::newest().0,

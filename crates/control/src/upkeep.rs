@@ -151,9 +151,11 @@ async fn report_far_copies<L: LocalNode>(node: &Shared<L>) {
         if node.member().map.preferences().standby.is_empty() {
             continue;
         }
+        let asked_at = Instant::now();
         let Some(Report { map_version, standbys, .. }) = node.local.report().await else {
             continue;
         };
+        node.far_copies.note(asked_at, standbys.ages);
         let [fell_behind, caught_up] = [standbys.fell_behind, standbys.caught_up]
             .map(|it| Vec::from_iter(it.iter().map(|it| it.0)));
         if !fell_behind.is_empty() || !caught_up.is_empty() {

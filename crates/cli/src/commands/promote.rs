@@ -24,15 +24,15 @@ pub async fn run(Args { lost, consent }: Args) -> anyhow::Result<()> {
     let since = match recovery.alone_for {
         Some(time) => {
             let time = humantime::format_duration(Duration::from_secs(time.as_secs() + 1));
-            format!("The standby region has been out of touch with home for up to {time}")
+            format!("The standby region may lack the writes of up to the last {time}")
         }
         None => {
-            "A far node has been out of touch with home since it started, so it cannot say for how long"
+            "A far node has not been told that all its copies are current since it started, so the loss may be of any length"
                 .into()
         }
     };
     say!(
-        "{since}. A promotion loses every write that was acknowledged there and had not arrived by then. A home region \
+        "{since}. A promotion loses every write that was acknowledged at home and had not arrived. A home region \
          that is only cut off goes on acknowledging writes, and those are lost too, so stop it or its clients first"
     );
     carry_out(recovery, consent).await

@@ -113,7 +113,7 @@ fn standby_in_words(racks: &[String]) -> String {
 /// For `status`.
 pub fn summary(status: &ClusterStatus) -> String {
     let ranks = (!status.ranks.is_empty()).then(|| format!("\n{}", ranks_in_words(&status.ranks)));
-    let standby = status.standby.as_ref().map(|Standby { racks, shards_behind, lag_ms }| {
+    let standby = status.standby.as_ref().map(|Standby { racks, shards_behind, lag_ms, .. }| {
         let lag = humantime::format_duration(Duration::from_millis(*lag_ms));
         let is_silent = status.nodes.iter().any(|node| racks.contains(&node.rack) && !node.up);
         let cost = "\nwhile a node there is down or cut off, the others keep more log for it, and no purge ends";

@@ -86,9 +86,17 @@ async fn await_unsaved_map(cluster: &Cluster, node: usize) {
     eventually("it has heard the map", has_tried).await;
 }
 
-async fn time_out_of_touch(cluster: &Cluster) -> Duration {
+async fn await_known_ages(cluster: &Cluster) {
+    await_far_copies(cluster).await;
+    eventually("the far nodes know that they are current", async || {
+        cluster.status().await.standby.unwrap().oldest_copy_ms.is_some_and(|ms| ms < 5000)
+    })
+    .await;
+}
+
+async fn most_lost_time(cluster: &Cluster) -> Duration {
     let said = cluster.run("promote --dry-run").await.stderr;
-    let (_, time) = said.split_once("with home for up to ").expect(&said);
+    let (_, time) = said.split_once("of up to the last ").expect(&said);
     humantime::parse_duration(time.split_once('.').unwrap().0).unwrap()
 }
 
@@ -264,9 +272,10 @@ async fn far_copies_follow_a_restore_expiry_a_purge_and_a_rolling_upgrade_and_fe
 #[tokio::test]
 async fn promote_says_for_how_long_home_has_been_silent_though_far_nodes_hear_each_other() {
     let mut cluster = with_standby("").await;
+    await_known_ages(&cluster).await;
     cluster.kill(HOME);
     tokio::time::sleep(Duration::from_secs(5)).await;
-    assert!(time_out_of_touch(&cluster).await >= Duration::from_secs(5));
+    assert!(most_lost_time(&cluster).await >= Duration::from_secs(5));
 
     cluster.kill(FAR.start..FAR.start + 1);
     cluster.restart(FAR.start);
@@ -299,17 +308,32 @@ async fn a_far_node_that_could_not_store_that_it_is_behind_does_not_pass_for_cur
 }
 
 #[tokio::test]
-async fn promote_counts_its_loss_from_the_last_map_that_a_far_node_could_store() {
+async fn promote_counts_the_time_for_which_far_nodes_were_paused() {
     let mut cluster = with_standby("").await;
-    obstruct_maps(&cluster, FAR.start);
-    cluster.run("racks --lead a,b").await.text();
-    await_unsaved_map(&cluster, FAR.start).await;
+    await_known_ages(&cluster).await;
+    FAR.for_each(|node| cluster.signal(node, Signal::STOP));
     let since = Instant::now();
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    let unstored_for = since.elapsed();
+    tokio::time::sleep(Duration::from_secs(10)).await;
     cluster.kill(HOME);
-    // The command itself waits 2.5 s for news.
-    assert!(time_out_of_touch(&cluster).await >= unstored_for + Duration::from_secs(2));
+    FAR.for_each(|node| cluster.signal(node, Signal::CONT));
+    let paused_for = since.elapsed();
+    assert!(most_lost_time(&cluster).await >= paused_for);
+}
+
+#[tokio::test]
+async fn promote_counts_from_when_a_copy_was_current_though_its_node_still_hears_home() {
+    let mut cluster = found("catch_up_rate = '64 KiB'").await;
+    start(&mut cluster, 3..4).await;
+    await_known_ages(&cluster).await;
+    cluster.signal(3, Signal::STOP);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fill_lobby(&cluster).await;
+    let since = Instant::now();
+    cluster.signal(3, Signal::CONT);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.kill(HOME);
+    let lacked_for = since.elapsed();
+    assert!(most_lost_time(&cluster).await >= lacked_for + Duration::from_secs(2));
 }
 
 #[tokio::test]

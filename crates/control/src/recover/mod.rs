@@ -83,8 +83,7 @@ pub struct Recovery {
     pub unsaved: Unsaved,
     /// Shards that would lose more than their latest writes, and those that may.
     pub gaps: Gaps,
-    /// The longest that any holder of a standby had not been [in touch](crate::in_touch) with home, when the plan was
-    /// first made. `None` if one has not since it started.
+    /// The [age](crate::in_touch) of the oldest standby, when the plan was first made. `None` if that is not known.
     pub alone_for: Option<Duration>,
 }
 
@@ -139,11 +138,7 @@ impl Recovery {
     ) -> Result<Recovery, RecoverError> {
         check_lost(&map, &survey, &lost)?;
         check_silent(dialer, &map, &lost).await?;
-        let holders = BTreeSet::from_iter(map.shards().filter_map(|shard| map.standby(shard)));
-        let times =
-            holders.iter().filter_map(|it| survey.reports.get(it)).map(|it| it.alone_for_ms);
-        let alone_for = times.collect::<Option<Vec<_>>>().and_then(|it| it.into_iter().max());
-        let alone_for = alone_for.map(Duration::from_millis);
+        let alone_for = survey.oldest_far_copy(&map);
         Ok(Recovery { alone_for, ..Recovery::look(dialer, (map, survey), lost, None).await? })
     }
 

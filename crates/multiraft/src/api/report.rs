@@ -175,6 +175,8 @@ pub struct StandbyReport {
     /// What the map has yet to record.
     pub fell_behind: Vec<ShardId>,
     pub caught_up: Vec<ShardId>,
+    /// How long ago each is last known to have had all that was committed.
+    pub ages: Vec<(ShardId, Duration)>,
 }
 
 /// What ails the node as a whole.

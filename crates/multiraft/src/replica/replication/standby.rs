@@ -54,6 +54,8 @@ pub fn must_stay(group: Group, lead: &Leadership, learner: &Member, env: &Env) -
 pub struct FarLag {
     /// A commit index that the copy lacked at a tick, and when that was. It stays while the copy is being caught up.
     lacked: Option<(LogIndex, Moment)>,
+    /// As of the last tick.
+    current_at: Option<Moment>,
 }
 
 /// The member in the standby region that has most.
@@ -83,6 +85,14 @@ impl FarCopy {
 }
 
 impl FarLag {
+    /// The latest moment by which the copy is known to have every committed entry.
+    fn current_at(&self, copy: FarCopy, group: Group, env: &Env) -> Option<Moment> {
+        let present = (group.consensus.commit(), env.now);
+        let mut marks = [Some(present), self.lacked].into_iter().flatten();
+        let reached = marks.find(|&(index, _)| copy.matched >= index && index > LogIndex::ZERO);
+        reached.map(|(_, at)| at).max(self.current_at)
+    }
+
     fn since(&self, copy: FarCopy, group: Group) -> Option<(LogIndex, Moment)> {
         let is_mended = |&(index, _): &(LogIndex, _)| copy.keeps_up && copy.matched >= index;
         self.lacked.filter(|it| copy.matched < group.consensus.commit() && !is_mended(it))
@@ -91,11 +101,12 @@ impl FarLag {
 
 pub fn on_tick(group: Group, lead: &mut Leadership, env: &Env) {
     if env.standby(group.shard).is_none() {
-        return lead.far_lag.lacked = None;
+        return lead.far_lag = FarLag::default();
     }
     let copy = FarCopy::of(group, lead, env)
         .unwrap_or(FarCopy { matched: LogIndex::ZERO, keeps_up: false });
     let commit = group.consensus.commit();
+    lead.far_lag.current_at = lead.far_lag.current_at(copy, group, env);
     lead.far_lag.lacked =
         lead.far_lag.since(copy, group).or((copy.matched < commit).then_some((commit, env.now)));
 }
@@ -110,6 +121,8 @@ pub fn add_to_report(group: Group, lead: &Leadership, env: &Env, report: &mut Re
         copy.is_some_and(|it| it.keeps_up && it.matched > LogIndex::ZERO) && lag < CAUGHT_UP_WITHIN;
     let was_behind = map.lacks_far_copy(group.shard);
     let standbys = &mut report.standbys;
+    let current_at = copy.and_then(|copy| lead.far_lag.current_at(copy, group, env));
+    standbys.ages.extend(current_at.map(|at| (group.shard, env.now - at)));
     standbys.lag = standbys.lag.max(lag);
     standbys.behind += u32::from(is_behind || was_behind && !has_caught_up);
     standbys.fell_behind.extend((is_behind && !was_behind).then_some(group.shard));
