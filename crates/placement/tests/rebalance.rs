@@ -154,6 +154,23 @@ fn replicas_leave_a_disk_that_fills_and_return_once_it_has_room() {
 }
 
 #[test]
+fn no_shard_is_sent_in_exchange_to_a_disk_that_is_past_its_reserve() {
+    let mut map = cluster(6, 0, 24, Preferences::default());
+    let mut measures =
+        sized((0..24).map(|shard| if shard % 2 == 0 { GIB } else { 1 << 20 }).collect());
+    let full = [1, 2].map(NodeId);
+    measures.disk_bytes = full.map(|node| (node, GIB)).into();
+    // By their number, the others have no room for more replicas.
+    let capacities = (1..=6).map(|node| (NodeId(node), 12)).collect();
+    let before = map.clone();
+    rebalance(&mut map, &measures, &capacities);
+    for node in full {
+        let gained = map.shards_on(node).filter(|&it| !before.replicas(it).contains(&node));
+        assert_eq!(Vec::from_iter(gained), [], "node {node}");
+    }
+}
+
+#[test]
 fn a_small_store_is_left_as_it_is() {
     let map = cluster(6, 0, 24, Preferences::default());
     let measures = sized((0..24).map(|shard| 1 << shard).collect());

@@ -61,6 +61,8 @@ struct Stores<'a> {
     /// The most replicas of a shard that one rack must hold, since the others' disks lack room.
     needed_per_rack: usize,
     mean_bytes: f64,
+    /// By node, before any of these moves. Such a disk may take no entries, so a shard that is sent there would stick.
+    is_past_reserve: Vec<bool>,
     /// Only the shards that may move: those whose nodes are all meant to hold voters.
     on_node: Vec<BySize>,
     on_copyset: BTreeMap<Nodes, BySize>,
@@ -90,6 +92,10 @@ impl<'a> Stores<'a> {
             counts: seats.clone().map(|node| band(&layout, node, TOLERANCE)).collect(),
             needed_per_rack: measures.shares_of_bytes(map, &burdens).0.needed_per_rack,
             mean_bytes: measures.shard_bytes.iter().sum::<u64>() as f64 / shards as f64,
+            is_past_reserve: seats
+                .clone()
+                .map(|node| weigh(node).0 > measures.room(node) / FILL)
+                .collect(),
             on_node: vec![BySize::new(); seats.len()],
             on_copyset: BTreeMap::new(),
             moved: BTreeSet::new(),
@@ -261,7 +267,9 @@ impl<'a> Stores<'a> {
         };
         // A drained node may be stopped at any moment.
         let mut takers = to.iter().chain(back.iter().flat_map(|_| &from));
-        takers.all(|&node| self.map.roles[node].may_lead).then_some(Step { shard, back, from, to })
+        takers
+            .all(|&node| self.map.roles[node].may_lead && !self.is_past_reserve[node])
+            .then_some(Step { shard, back, from, to })
     }
 
     /// Racks give way to a disk that is filling. But once a shard that is far above the mean had left it, there would
@@ -285,8 +293,11 @@ impl<'a> Stores<'a> {
         let shards = [step.shard].into_iter().chain(step.back);
         let copied = step.to.len() as f64 * shards.clone().map(size).sum::<f64>();
         let can_take = |&node: &usize| {
+            let (bytes, disk_bytes) = (self.scales.amounts[node], self.measures.room(node) / FILL);
+            // What goes back is still there when the shard arrives.
             self.scales.can_take(node, relief, worst)
-                && self.scales.amounts[node] + relief <= self.measures.room(node) / FILL * FULLEST
+                && bytes + relief <= disk_bytes * FULLEST
+                && bytes + size(step.shard) <= disk_bytes
         };
         // On a disk that fills, even the smallest shard would refuse writes.
         let is_escape = step.back.is_none() && self.is_beyond_room(worst);
