@@ -107,6 +107,8 @@ async fn many_large_reads_at_once_still_get_whole_replies() {
 #[tokio::test]
 async fn a_short_pause_does_not_reset_a_forwarded_watch() {
     let (cluster, client) = one_node("").await;
+    // A prefix that has had a TTL cannot go on from its cursor, so a watch that was ended would show a reset.
+    client.put_with_ttl("room", "typing", "yes", Duration::from_secs(3600)).await.unwrap();
     let mut stream = Plain::open(&cluster, 0, Via::AnyNode).await;
     stream.add(Subscription::prefix("room", ""));
     stream.add(Subscription::log("room", "messages", 0));
