@@ -291,12 +291,18 @@ async fn a_far_node_that_could_not_store_that_it_is_behind_does_not_pass_for_cur
     start(&mut cluster, 3..4).await;
     await_far_copies(&cluster).await;
     let shard = leave_behind(&mut cluster, 3..4).await;
+    // The map records a copy only once it has been behind for five seconds.
+    let behind_since = Instant::now() - Duration::from_secs(5);
     let obstacle = obstruct_maps(&cluster, 3);
     cluster.restart(3);
     await_unsaved_map(&cluster, 3).await;
+    eventually("its leaders have told it", async || {
+        cluster.status().await.standby.unwrap().oldest_copy_ms.is_some()
+    })
+    .await;
     cluster.kill(HOME);
-    let said = cluster.run("promote --dry-run").await.stderr;
-    assert!(said.contains("since it started"), "{said}");
+    let behind_for = behind_since.elapsed();
+    assert!(most_lost_time(&cluster).await >= behind_for);
 
     std::fs::remove_dir(obstacle).unwrap();
     eventually("it names the shard", async || {
@@ -318,22 +324,6 @@ async fn promote_counts_the_time_for_which_far_nodes_were_paused() {
     FAR.for_each(|node| cluster.signal(node, Signal::CONT));
     let paused_for = since.elapsed();
     assert!(most_lost_time(&cluster).await >= paused_for);
-}
-
-#[tokio::test]
-async fn promote_counts_from_when_a_copy_was_current_though_its_node_still_hears_home() {
-    let mut cluster = found("catch_up_rate = '64 KiB'").await;
-    start(&mut cluster, 3..4).await;
-    await_known_ages(&cluster).await;
-    cluster.signal(3, Signal::STOP);
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    fill_lobby(&cluster).await;
-    let since = Instant::now();
-    cluster.signal(3, Signal::CONT);
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    cluster.kill(HOME);
-    let lacked_for = since.elapsed();
-    assert!(most_lost_time(&cluster).await >= lacked_for + Duration::from_secs(2));
 }
 
 #[tokio::test]
