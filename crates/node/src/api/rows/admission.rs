@@ -59,11 +59,16 @@ pub(super) fn shed(
     refusals: &mut PacedRefusals,
 ) -> Option<Shed> {
     let calls = account.room().requests;
-    if calls >= message.len() / SHORTEST_CALL_BYTES && !account.limits_waits() {
+    let all_fit = calls >= message.len() / SHORTEST_CALL_BYTES;
+    if all_fit && !account.limits_waits() {
         return None;
     }
     let timeout = timeout_of(shedding::timeout_ms(message)?);
     let room = Room { calls, writes: account.room_for_writes(timeout) };
+    // A call has at least two bytes.
+    if all_fit && room.writes >= message.len() / 2 {
+        return None;
+    }
     let shed = shedding::shed(message, room, CALLS_PER_MESSAGE, |id| account.let_retry_pass(id))?;
     if room.writes < room.calls {
         account.on_refused_writes();
