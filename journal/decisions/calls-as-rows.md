@@ -1,6 +1,7 @@
 # Calls as rows
 
 It supersedes how calls reach a worker in [the front end's first entry](front-end.md), and the task for each connection in [the one on HTTP/2](http2.md).
+[Rounds in phases](rounds-in-phases.md) has since replaced Tokio's part in watching the sockets, and done most of what is listed here as left.
 
 ## The problem
 

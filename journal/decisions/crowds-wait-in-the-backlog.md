@@ -32,7 +32,7 @@ so the door opened on a backlog full of dials that had been given up. Three chan
 
 ## Resuming TLS sessions
 
-Not built. A crowd that starts together has no tickets, and a node that restarts has forgotten its keys for them, so neither case that hurts would gain. Most of a handshake's cost turned out to be the curve, which has been changed.
+Not built. A crowd that starts together has no tickets, and a node that restarts has forgotten its keys for them, so neither case that hurts would gain. Most of a handshake's cost turned out to be the curve, which has been changed, although [at first in vain](../bugs/every-handshake-used-p384.md).
 A resumed session would also skip the check of its certificate against the files as they are now.
 
 ## What is left
@@ -40,3 +40,6 @@ A resumed session would also skip the check of its certificate against the files
 `crowd-connects-slowly` stays, for crowds that are far away. Of 500 clients at 400 ms from a node of 128 MiB, 124 got in within 5 s, in one run on a busy machine.
 By reading, such a node has 96 under way, so it lets in 240 a second. A client gives up a dial after 2 s, so once the backlog is longer than that, it holds mostly dials that are about to be given up.
 Two things would help, and neither was built. A connection that is still in its handshake holds perhaps 200 KiB and not 1 MiB, so several times as many could be under way. And a client whose connection has been accepted by the kernel could wait longer.
+
+**Later,** a handshake lost [a round trip and most of its CPU](../bugs/every-handshake-used-p384.md). All 500 then got in within 5 s in six runs of seven, on two cores of a busy machine, so the issue is still open.
+Nearby, 2,000 clients of the Rust library were all answered 1.8 and 2.8 s after they started together. When one of their three nodes was killed and started again, it had all their connections back within 1.0 s, and no call failed. That was one run, at 5,000 writes/s.

@@ -39,4 +39,4 @@ The change was made together with [rounds in phases](rounds-in-phases.md), which
 ## How it is checked
 
 Each end runs against rustls's own record layer, with all three ciphers, at lengths on both sides of a record's, and with keys replaced by either end. Other tests alter each byte of a record, repeat one, skip one, cut the stream at every size, and break each rule.
-The Go and Python clients' tests and the upgrade from release 0.3 meet it with other implementations. It is not fuzzed, since nothing that a fuzzer made would get past the tag.
+The Go and Python clients' tests of credentials meet it with Go's TLS and BoringSSL. It is not fuzzed, since nothing that a fuzzer made would get past the tag.

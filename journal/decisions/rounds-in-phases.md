@@ -28,3 +28,71 @@ functions that read one flag took 0.1 to 0.15 µs, and so did the C library's wr
 - **No buffer is allocated for a usual call.** Connections share the thread's, which stay in the cache. A submission or a bundle begins with room for what it will hold.
 - **[TLS in place](records-in-place.md).**
 - **A request that overlaps another is peeked at.** Linux sends a lone acknowledgement from within a read that empties a socket with two short segments unanswered. At 50,000 writes/s a quarter of the calls caused one, at 4.8 µs each.
+
+## Figures on a shared machine
+
+All are **measured**, on ten cores that no build used, of a virtual Xeon whose other cores were full. Three nodes of two cores had 40,000 shards in memory, with no LTO, in runs of 4 to 6 s, once each.
+Two runs of one build differed by up to a tenth. The µs are the front end's CPU on all nodes, for a write and its three reads. Both builds are from before the change to [how many threads a node runs](two-threads-on-two-cores.md).
+
+| Load | Before | After |
+|---|---|---|
+| Streams, 30,000 writes/s | 83; 79 | 70; 68; 73 |
+| Streams, 50,000 | 65 | 54; 57; 50 |
+| Unary, 30,000 | 89 | 78 |
+| Unary, 45,000 | 80 | 67; 67; 66 |
+| To any node, 35,000 | 98 | 92 |
+| `chat` at 170,000, with one read | 2.5; 2.6 | 2.7; 2.8 |
+| A lone write's median, ms | 0.95; 0.44 | 0.47; 0.46 |
+
+**The floor** is a bare server in C with 1,000 sockets, AES-GCM both ways and rounds of 2 ms. It took 10.1 µs a call at 40,000 calls/s, and 9.6 at 64,000. A stream's call at that rate now takes 13.7: 8.4 in the kernel, and 5.3 outside it, where it took 11.0.
+
+### Each change by itself
+
+Only the peek had a switch. The others were built together, since a build took eight minutes, so their gains are read from the profiles before and after. The later one was at a higher rate, which flatters it by about a tenth.
+
+| Change | µs a call saved |
+|---|---|
+| TLS in place, with `send` for `writev` | About 2.9 |
+| Our own `epoll` set, and system calls without the C library | About 0.9 |
+| Calls in the connection, fetched ahead, with replies sorted | About 1.4 |
+| Shared buffers | About 0.5 |
+| Phases | Not told apart, and perhaps little: functions that touch no cold memory took about as long as before |
+| The peek | Segments with no data, for each write, fell from 2.0 to 1.6 at 30,000 writes/s, and from 2.2 to 1.3 by unary calls at 45,000. That should be 0.5 to 1 µs, which is within the noise of the totals |
+
+The peek has a price: a client now sends a needless probe for a lost tail about once in a thousand calls.
+
+## What was not built
+
+| Option | Why not |
+|---|---|
+| io_uring | I checked the earlier study's method, which has multishot receives, registered files and one submission for a round, and ran it again. It took 10.3 and 9.6 µs a call, against 10.1 and 9.6 with `epoll`. The system calls' own entry and their look-up of the file are only 0.5 µs of ours |
+| Writing to a socket before reading it, in place of the peek | It helps only when the reply is ready in the same round. And a connection that is not read in its turn looks drained to the rule that finds stale calls |
+| Peeking at every request | The bytes must be taken out some time, and a second call for that costs what it would save |
+| Another congestion control | BBR is about 0.2 µs a call, and the choice is the operator's |
+| A ring in place of the loops' hash map of callers | Estimated at 0.25 µs a call |
+
+## Other shapes
+
+These are of the same machine and method, after the change. A cell is the front end's µs for a write and its reads, and then those of the whole nodes.
+
+| Shape | Writes/s | µs | Segments for a call, and those with no data |
+|---|---|---|---|
+| 100 clients | 60,000 | 34; 70 | 1.5; 0.16 |
+| The same by unary calls | 50,000 | 50; 91 | 1.6; 0.18 |
+| 5,000 clients | 40,000 | 69; 113 | 2.9; 0.86 |
+| The same by unary calls | 30,000 | 83; 141 | 3.0; 0.93 |
+| 1,000 clients with seven reads | 28,000 | 93; 158 | 2.2; 0.26 |
+
+The dearest call is that of 5,000 clients, at 17.5 µs, of which the kernel has 11.2. A connection then has a call only every 90 ms, so the client's TCP cannot wait for the next request to carry its acknowledgement. Only fewer connections would change that.
+
+**Seventeen nodes on four cores missed their target of 95 µs a write.** With 500 plain streams each, one read a write, one loop and a period of 5 ms, they took 111 and 116 µs at 34,000 writes/s, where release 0.3 took 108 and the build before this one 112.
+The cores were full in every run, so that figure is only the cores divided by the rate. The slowest 1% took 21 and 33 ms, against 30 and 37. At 42,000 they took 95 µs and kept up, but with a median of 26 ms.
+Such a node has a few calls in each round, and finds even its code cold, since four others share its core. A call took 13.8 µs in the kernel and 11.6 outside it, and the loop took 61 µs a write.
+
+## What stands in the way
+
+- **The kernel** has three fifths of a stream's call. Writing is 5.4 µs, of which 3.3 is delivery to the client, since this is loopback. On a network the node would do that work for the requests instead.
+- **Outside it** the largest item is waiting for the prefetches, at 0.5 µs. Nothing else is over 0.2.
+- **A unary call** costs 3 µs more than a stream's. Half of that is decoding and checking its headers, and the rest its permits and its mailbox.
+- **A forwarded call** costs about 10 µs more again, on two nodes, with the shared counters of its budgets as the largest item.
+- **The loops** take about 40 µs a write, of which handing calls in and replies out is 8.
