@@ -51,7 +51,7 @@ Seeking without reading ahead was the first plan. It cannot help where a block h
 
 Checkpoints write none, since they have one or two records of each log. So a listing still reads the young runs whole, and all of a store whose logs have fewer than about three records in a segment. Keys have no catalogue, since a deletion could hide the one key that stands for a room.
 
-**The listing's script still fails.** On the busy machine its uneven checkpoints left 88 to 133 runs in a partition, where no tier forms below 96, so much of the store was in runs without catalogues. That is the likely cause, and was not proved.
+**The listing's script failed at first.** [The cause was found later](what-the-engine-costs.md#runs-that-were-left-behind), and it now reads 128 MB of 666. On the busy machine its uneven checkpoints left 88 to 133 runs in a partition, where no tier forms below 96, so much of the store was in runs without catalogues. That is the likely cause, and was not proved.
 Those listings took 14 to 25 s, and sought past each room that had keys in 17 runs, which opens all runs again. A listing now passes over 64 KiB of a room first. That was not measured.
 Only a test shows the gain: once twenty even checkpoints are merged, a listing reads under a quarter of them.
 

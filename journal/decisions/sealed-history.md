@@ -10,7 +10,7 @@ Figures are from `crates/shard/examples/aging`, which scales a node down and run
 
 The target is a store of 200 million messages in 100,000 rooms, with `memory` of 800 MiB. **This is a fortieth of that,** with the same records for each room and the same rooms for each checkpoint, measured once:
 `--rooms 2500 --offset 1 --shards 10 --fill 2000 --skewed-fill --text FILE --seconds 0 --erasures 750 --memory-mib 20 --rate 500`. The text was this project's documents. `--format 6` has the layout of release 0.3.
-Reads are of rooms drawn evenly, past the row cache. No real node and no larger store has been measured yet.
+Reads are of rooms drawn evenly, past the row cache. [A real node](../runs/a-large-store.md) was measured later.
 
 | | Format 6 | Sealed | Target |
 |---|---|---|---|
