@@ -26,6 +26,11 @@ its figures are of 205 million messages in ten million rooms.
 - The second purge meets its target by 3%. The erased records' chunks are about 0.1 GB of what it wrote, by estimate. The rest is the 0.7 GB that stays inline, since nearly every segment of that has an erased record. That part grows with the rooms and not with their history.
 - A backup's CPU is 90 s in the node and 180 s in the command, which compresses again what the node has just expanded. An increment's command still reads the earlier backup whole.
 
+## Sealing's planted bugs
+
+All seven had only been seen to apply. They were run in one build, each behind a switch. Five were caught by their tests, and `purge-trusts-a-chunks-outline` by the fourth seed.
+**`sealer-joins-installed-packs` escaped.** Its test gave the log a head of one record, which no chunk could share. The test now also has a head of small records that arrives before format 7 is in force, and catches it.
+
 ## What stands in the way
 
 A writer that fills every core starves compaction for a long time before anything slows it, since debt counts only from 40 runs and one and a half times overdue. Reads are then four times their target. Slowing writers sooner would trade a bulk load's time for its readers', and was not tried.

@@ -144,10 +144,22 @@ fn a_checkpoint_that_waits_for_room_is_written_whole_when_there_is_some() {
 
 #[test]
 fn a_log_whose_head_is_merged_while_its_snapshot_arrives_keeps_every_record() {
-    [FormatVersion::V6, FormatVersion::V7].into_iter().for_each(merge_a_head_amid_a_snapshot);
+    let (v6, v7) = (FormatVersion::V6, FormatVersion::V7);
+    // Which runs the lookups pay for depends on how many there are after each piece.
+    for reads in 2..8 {
+        merge_a_head_amid_a_snapshot([v6, v6], &[3200], reads);
+        merge_a_head_amid_a_snapshot([v7, v7], &[3200], reads);
+        // The head is then still inline, and a chunk could take its last records along with the oldest.
+        merge_a_head_amid_a_snapshot([v6, v7], &[100; 31], reads);
+    }
 }
 
-fn merge_a_head_amid_a_snapshot(format: FormatVersion) {
+/// The second format is in force once the large record, which follows the `head`, has arrived.
+fn merge_a_head_amid_a_snapshot(
+    [format, later_format]: [FormatVersion; 2],
+    head: &[usize],
+    reads: usize,
+) {
     let options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
     let mut options = with_chunks_of(256, options);
     // One lookup pays for two small runs, and not for the large record.
@@ -156,14 +168,18 @@ fn merge_a_head_amid_a_snapshot(format: FormatVersion) {
     let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
     engine.store().allow_format(format);
     let (mut source, mut copy) = (Replica::in_memory(), Replica::new(Compacting(engine)));
-    [10, 200_000, 3200].into_iter().for_each(|bytes| _ = source.write(append(bytes)));
+    [10, 200_000].iter().chain(head).for_each(|&bytes| _ = source.write(append(bytes)));
     let latest = || read_log(LogRange::LATEST, 0);
     for chunk in chunks(source.shard.snapshot(&source.view), 1) {
+        let is_large = chunk.len() > 200_000;
         copy.install(&[chunk]).unwrap();
-        for _ in 0..4 {
+        for _ in 0..reads {
             copy.read(latest());
             copy.engine.run_jobs();
             copy.view = copy.engine.view();
+        }
+        if is_large {
+            copy.engine.0.store().allow_format(later_format);
         }
     }
     assert!(copy.read(latest()) == source.read(latest()));
