@@ -125,6 +125,37 @@ once a third of its inline bytes have had no such merge, unless the last one sea
 - A partition remembers that it cannot be split. Finding that out again was a twentieth of the jobs' CPU.
 - A compaction's timetable counts its entries as well as its bytes. By bytes alone, a merge of keys was always behind, and so never gave up its core.
 
+## On real nodes, and the windows that they miss
+
+This is one run on a quiet 32-core machine, without LTO, on three nodes of two cores each. The build had the hint of lifetimes and the first rule of admission, and none of the later changes. Each second's p99 was set beside the threads' CPU and the disk's counters.
+`fleet` had four clients without TLS, at 72,000 writes/s. **It shared one disk with `chat-steady` at 130,000, which was a mistake, and both collapsed.** The build before these changes ran `chat-steady` at the same time, with its files in memory.
+
+| `fleet`'s seconds, by their p99 | p99, ms | Lookups, % of a core | Checkpoints | Compaction | Syncs over 6 ms | A write to the disk, ms | MB written |
+|---|---|---|---|---|---|---|---|
+| The best quarter | 22 | 118 | 25 | 6 | 9 | 0.6 | 293 |
+| The second | 34 | 121 | 30 | 19 | 111 | 1.7 | 300 |
+| The third | 145 | 127 | 24 | 14 | 159 | 7.1 | 288 |
+| The worst tenth | 1,655 | 126 | 22 | 13 | 136 | 10 | 260 |
+
+**The cause was the count of reads, and not a burst of the engine's CPU or writes.** Those are the same in good and bad seconds. The two clusters' lookups came to about 55,000 reads a second, near the 65,000 to 70,000 that such a disk gives, and the WAL's syncs queued behind them.
+That feeds itself: waiting requests take memory, the rows give way (in `chat-steady` from 190 MB to 63), and more reads miss. All 2 million failed calls were refusals, nine tenths at the limit `cold_reads` and the rest at `storage`. No answer was wrong.
+The later changes to admission were made for this, and take a quarter off `fleet`'s reads in process.
+
+With no disk to wait for, the older build missed 9 windows of 30 in `chat-steady`, with 26 to 57 ms, and failed no call.
+
+| Its seconds | p99, ms | Loops, % of a core | Checkpoints | Compaction | Lookups | Loops queued for a core | Turns over 6 ms |
+|---|---|---|---|---|---|---|---|
+| The best quarter | 16 | 298 | 53 | 31 | 25 | 56 | 2 |
+| The third | 22 | 296 | 68 | 58 | 38 | 80 | 6 |
+| The worst tenth | 39 | 316 | 71 | 51 | 39 | 107 | 32 |
+
+There the cores are 85% full, and the engine's half a core more is enough to make the loops queue. Its compaction took 4.3 µs a write from 150 s on, where the new build's took 2.0. But the worst seconds came at 113 to 115 s, when the loops themselves took a fifth more and the engine did not.
+That was not traced. At 134 s the allocator's thread evicted 127,000 rows at once.
+
+`chat` at 200,000 writes/s, in memory and for a minute, cost 25.4 µs against 25.7. Its checkpoints take 4.0 and its compaction 0.8 in both builds, since it expires nothing. **So `chat` gained nothing.**
+
+Not shown: that either shape now holds its windows alone on a disk, or for an hour.
+
 ## Not built
 
 - **Cheaper checkpoints.** Their profile is flat: rows are a third, and no function is over a tenth. With 40,000 shards, a quarter of the entries are headers, the host's records and keys of request ids, and only larger checkpoints would thin those out.
