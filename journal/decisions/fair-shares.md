@@ -35,13 +35,13 @@ One user alone got 130,000 writes/s over 100 connections with a p99 of 30 ms, an
 |---|---|---|---|---|
 | Before | 55,204 | Over 1% failed | 223, 506, and then failures | 185,000 |
 | `shared_wait` of 8 ms | 0 | 29 | 20 to 52 | 95,000 |
-| **12 ms** | 0 | 31 | 29 to 37 | 135,000 |
+| 12 ms | 0 | 31 | 29 to 37 | 135,000 |
 | 20 ms | 0 | 48 | 46 to 67 | 140,000 |
 | 12 ms, the flood through the library | 0 | 32 | 28 to 51 | 129,000 |
 
 **So no call failed, and the 25 ms was missed.** The quiet user gets about the p99 that the cluster has at its capacity. The cluster serves a flood a quarter less than it did with a queue of half a second, whose batches were larger.
 
-The default is 12 ms and not 8 because of a load that is no flood, 117,000 beside 13,000:
+The default was first set by a load that is no flood, 117,000 beside 13,000:
 
 | | Busy user: served | Refused calls | Its p99, ms | Quiet user's p99, ms |
 |---|---|---|---|---|
@@ -50,6 +50,27 @@ The default is 12 ms and not 8 because of a load that is no flood, 117,000 besid
 | 12 ms | 116,000 | 0 | 229 | 28 |
 
 At 8 ms the target is about what a request takes here with no queue at all, while the node's threads wait for its two cores. The window then shrinks and gains little. At 12 ms nothing is refused, but the busy user now bears alone the stalls that both shared.
+
+**The default is 25 ms, because 12 also refused loads that the cluster can hold.** That showed in later runs, with one loop on each node. Each figure is one run.
+
+| `shared_wait` | 144,000 beside 16,000: served | Refused calls | Quiet p99, ms | 320,000 beside 16,000: served | Quiet p99, ms |
+|---|---|---|---|---|---|
+| 12 ms | 126,000 and 103,000 | 279,880 and 623,266 | 27 and 29 | 120,000 and 113,000 | 32 and 55 |
+| **25 ms** | 142,000 | 0 | 37 | 141,000 | 52 |
+| 1 s | 143,000 | 0 | 185 | | |
+
+The quiet user had no error in any of them. At 12 ms, one of two runs of 117,000 beside 13,000 was refused too. A second user's mere presence must not fail a load that worked, so the quiet user's p99 gives way. One user alone, offering 208,000, was served 184,000.
+
+**A flood of unary calls is not held back.** With `crowd` at 120,000 beside 6,000, at 12 ms, the quiet user had 9,947 refusals and a median of 975 ms. The likely cause is that the front thread is full before any share is asked; it was not profiled.
+
+### The cost to a single user
+
+This is CPU for each write on 4,000 shards, in three alternating runs of 6 s. The second build has shares, users, the audit log and slow requests, and also the other changes of the same hour. The differences are within the noise.
+
+| | Before, µs | After, µs | Means |
+|---|---|---|---|
+| `chat` at 150,000 | 28.9 to 29.7 | 29.1 to 30.0 | +0.4% |
+| `crowd` at 25,000 | 152.4 to 153.4 | 147.6 to 162.4 | +1.3% |
 
 ## What failed, and wrong guesses
 
@@ -65,4 +86,4 @@ At 8 ms the target is about what a request takes here with no queue at all, whil
 - `patient-callers-win` is mended only between users that both call the node. A newcomer in the simulator still got 9 of 50 writes through, behind seconds of writes that were inside before it came.
 - With distant peers a flood's rate is a sawtooth, since the target falls until the host idles. In the model it gets at least 70% of the capacity at up to 100 ms, and half at 200 ms.
 - A node that only the flood calls holds nothing back.
-- The front end takes connections in turn, whoever's they are.
+- The front end takes connections in turn, whoever's they are, so a flood of unary calls still fails a quiet user.

@@ -60,7 +60,7 @@ const BYTES_PER_FORWARD: usize = 6 << 10;
 /// The share of its time in turns from which a loop counts as busy, for a turnstile.
 const BUSY_LOOP: f64 = 0.45;
 /// See [`Admission::with_shared_wait`].
-pub const USUAL_SHARED_WAIT: Duration = Duration::from_millis(12);
+pub const USUAL_SHARED_WAIT: Duration = Duration::from_millis(25);
 /// A timeout is near the wait limit if waits this many times longer would turn that on for it.
 const NEAR_WAIT_LIMIT: u32 = 32;
 
