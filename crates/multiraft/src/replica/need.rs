@@ -34,13 +34,13 @@ pub enum Need {
 }
 
 impl Need {
-    /// The dependent misses that it takes to reach.
+    /// Whether it takes memory that is so far from the replica's fields.
     #[inline(always)]
-    pub fn stages(self) -> usize {
+    pub fn reaches(self, reach: Reach) -> bool {
         match self {
-            Need::Confirm => 2,
-            Need::Accept | Need::Ask | Need::Propose | Need::Release => 3,
-            Need::Apply | Need::Answer | Need::Read | Need::Save | Need::Visit => 4,
+            Need::Confirm => false,
+            Need::Accept | Need::Ask | Need::Propose | Need::Release => reach == Reach::Near,
+            Need::Apply | Need::Answer | Need::Read | Need::Save | Need::Visit => true,
         }
     }
 }
@@ -66,7 +66,10 @@ impl Replica {
         };
         match need {
             Need::Confirm => fetch(LEADER),
-            Need::Accept => fetch(0..LOG_END),
+            Need::Accept => {
+                fetch(0..LOG_END);
+                fetch(offset_of!(Replica, uncounted)..offset_of!(Replica, scrub));
+            }
             Need::Apply => {
                 fetch(0..LOG_END);
                 fetch(STATE);
@@ -109,8 +112,11 @@ impl Replica {
             if will_apply {
                 entries.prefetch();
             }
-            if need == Need::Visit {
-                self.consensus.prefetch_raft();
+        }
+        if need == Need::Visit {
+            self.consensus.prefetch_raft(reach);
+            if reach == Reach::Near {
+                self.state.prefetch_gauges();
             }
         }
     }

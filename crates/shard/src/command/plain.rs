@@ -11,10 +11,9 @@ use super::{
     APPEND, Batch, Change, Command, Length, PUT, Stamp, WRITE, WRITE_OF_FORMAT_6,
     WRITE_OF_FORMAT_7, decode_stamp, scope, start,
 };
-use crate::checksum::Value;
 use crate::keys::decode_name;
 use crate::request_ids::IdExpiry;
-use crate::seal::{self, Fingerprint, SEAL, SEALED};
+use crate::seal::{self, SEAL, SEALED};
 
 impl Command {
     /// The same as [`Command::write`] of that write.
@@ -35,18 +34,11 @@ impl Command {
         let (fingerprint, _) = seal::of_one_value(&bytes[body_at..][..body.0], value);
         Command { only_frees_space: false, ..Command::sealed_by(fingerprint, bytes) }
     }
-
-    /// Whether a stamped command is a plain write, and passes its seal. Applying it then never stops a replica as
-    /// malformed, and reads nothing unless its id is old or its shard has streams.
-    #[inline]
-    pub fn is_plain_and_intact(stamped: &[u8]) -> bool {
-        open(stamped).is_some()
-    }
 }
 
-/// `None` if it is not plain, is of format 5 or earlier, or fails its seal.
+/// With the command's body. `None` if it is not plain, or is of format 5 or earlier.
 #[inline(always)]
-fn open(command: &[u8]) -> Option<(PlainWrite<'_>, Fingerprint, Value<'_>)> {
+fn parse(command: &[u8]) -> Option<(PlainWrite<'_>, &[u8])> {
     let kind = command.first()?.wrapping_sub(SEALED);
     matches!(kind, WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7).then_some(())?;
     let mut rest = Decoder(command.get(SEAL.end..)?);
@@ -56,16 +48,15 @@ fn open(command: &[u8]) -> Option<(PlainWrite<'_>, Fingerprint, Value<'_>)> {
     let [0, 1, kind @ (PUT | APPEND)] = fields.array().ok()? else { return None };
     let (name, value) = (decode_name(&mut fields).ok()?, rest.blob().ok()?);
     (fields.is_empty() && rest.is_empty() && id != RequestId::NONE).then_some(())?;
-    let (fingerprint, hashed) = seal::of_one_value(body, value);
-    let write = PlainWrite { id, partition, is_append: kind == APPEND, name, value };
-    seal::matches(command, fingerprint).then_some((write, fingerprint, hashed))
+    Some((PlainWrite { id, partition, is_append: kind == APPEND, name, value }, body))
 }
 
 /// As [`super::decode`], or `None` to leave it to that.
 #[inline(always)]
 pub(crate) fn decode<'a>(command: &'a [u8], ids: &IdExpiry) -> Option<(Stamp, Batch<'a>)> {
-    let (PlainWrite { id, partition, is_append, name, .. }, fingerprint, value) = open(command)?;
-    if ids.is_summed(id.time(), false) {
+    let (PlainWrite { id, partition, is_append, name, value }, body) = parse(command)?;
+    let (fingerprint, value) = seal::of_one_value(body, value);
+    if !seal::matches(command, fingerprint) || ids.is_summed(id.time(), false) {
         return None;
     }
     let (stamp, token) = (decode_stamp(&mut Decoder(&command[1..])).ok()?, Token::of(partition));
@@ -130,7 +121,7 @@ mod tests {
 
             let at = at.index(command.len());
             let was_changed = std::mem::replace(&mut command[at], byte) != byte;
-            prop_assert_eq!(Command::is_plain_and_intact(&command), !was_changed);
+            prop_assert_eq!(compare(&command, &ids), !was_summed && !was_changed);
             seal::reseal(&mut command);
             compare(&command, &ids);
         }

@@ -18,7 +18,7 @@ mod sync;
 mod tests;
 mod translate;
 
-use flotilla_types::prefetch::prefetch;
+use flotilla_types::prefetch::{Reach, prefetch};
 use raft::Raft;
 use smallvec::SmallVec;
 
@@ -172,8 +172,11 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn prefetch_raft(&self) {
-        prefetch(&*self.raft);
+    pub fn prefetch_raft(&self, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch(&*self.raft),
+            Reach::Far => self.raft.prs().iter().for_each(|(_, progress)| prefetch(progress)),
+        }
     }
 
     /// The first index that has changed since the last call. The caller must log from there on.

@@ -60,9 +60,9 @@ fn fetch<T>(
             seat.prefetch(need(item).1);
         }
     }
-    for (stage, reach) in [(2, Reach::Near), (3, Reach::Far)] {
+    for reach in [Reach::Near, Reach::Far] {
         for (item, seat) in group.iter().zip(&found) {
-            if let Some(seat) = seat.filter(|_| stage < need(item).1.stages()) {
+            if let Some(seat) = seat.filter(|_| need(item).1.reaches(reach)) {
                 seat.replica.prefetch(need(item).1, reach, env);
                 also(&seat.replica, item, reach);
             }
