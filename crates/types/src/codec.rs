@@ -109,8 +109,20 @@ impl<'a> Decoder<'a> {
     }
 }
 
-/// With the bytes that follow it.
+/// With the bytes that follow it. Times and positions take five or six, which are read as one word.
 fn long_varint_in(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    let word = bytes.first_chunk().map_or(u64::MAX, |&it| u64::from_le_bytes(it));
+    let ends = !word & 0x8080_8080_8080_8080;
+    if ends == 0 {
+        return varint_by_bytes(bytes);
+    }
+    let gather = |bits: u64, low: u64, gap: u32| bits & low | (bits & !low) >> gap;
+    let groups = word & (ends ^ (ends - 1)) & 0x7f7f_7f7f_7f7f_7f7f;
+    let halves = gather(gather(groups, 0x007f_007f_007f_007f, 1), 0x0000_3fff_0000_3fff, 2);
+    Ok((gather(halves, 0x0fff_ffff, 4), &bytes[ends.trailing_zeros() as usize / 8 + 1..]))
+}
+
+fn varint_by_bytes(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
     let (mut input, mut value) = (Decoder(bytes), 0);
     for shift in (0..64).step_by(7) {
         let byte = input.byte()?;
@@ -134,7 +146,11 @@ mod tests {
             let mut bytes = Vec::new();
             bytes.varint(value);
             assert_eq!(bytes.len() as u32, (value | 1).ilog2() / 7 + 1);
-            assert_eq!(Decoder(&bytes).varint(), Ok(value));
+            for after in [&[][..], &[0; 8], &[0xff; 8]] {
+                let both = [&bytes, after].concat();
+                let mut input = Decoder(&both);
+                assert_eq!((input.varint(), input.0), (Ok(value), after));
+            }
         }
     }
 
