@@ -78,6 +78,13 @@ impl Topic {
         Topic([&[kind as u8, high, low], partition, name].concat().into())
     }
 
+    /// `None` unless it is of this partition and kind.
+    #[inline]
+    fn name_in(&self, partition: &[u8], kind: Kind) -> Option<&[u8]> {
+        let (head, name) = self.0.split_at(self.name_at());
+        (head[0] == kind as u8 && head[Topic::PARTITION_AT..] == *partition).then_some(name)
+    }
+
     fn name_at(&self) -> usize {
         Topic::PARTITION_AT + usize::from(u16::from_be_bytes([self.0[1], self.0[2]]))
     }
@@ -105,7 +112,18 @@ pub(super) struct Table {
     rows: Slab<Row>,
     /// In order, so that one search serves a name, a prefix or a whole shard.
     by_topic: BTreeSet<Place>,
+    /// The rows that each cell's tokens have. Most changes are to a partition with none, and need no search.
+    /// Empty while there are no rows.
+    crowds: Vec<u32>,
     watches: usize,
+}
+
+/// Of [`Table::crowds`].
+const CROWD_CELLS: usize = 4096;
+
+#[inline]
+fn crowd_cell(token: Token) -> usize {
+    token.0 as usize % CROWD_CELLS
 }
 
 impl Table {
@@ -125,7 +143,10 @@ impl Table {
 
     pub fn insert(&mut self, row: Row, ids: &mut Ids) {
         let (number, id) = (self.rows.vacant_key() as u32, row.id);
-        self.by_topic.insert(row.place(number));
+        let place = row.place(number);
+        self.crowds.resize(CROWD_CELLS, 0);
+        self.crowds[crowd_cell(place.0)] += 1;
+        self.by_topic.insert(place);
         self.watches += usize::from(!matches!(row.target, Target::Log { .. }));
         if self.rows.len() == self.rows.capacity() {
             // Doubling would leave up to half of it unused.
@@ -137,13 +158,15 @@ impl Table {
 
     pub fn remove(&mut self, number: u32, ids: &mut Ids) -> Row {
         let row = self.rows.remove(number as usize);
-        self.by_topic.remove(&row.place(number));
+        let place = row.place(number);
+        self.crowds[crowd_cell(place.0)] -= 1;
+        self.by_topic.remove(&place);
         self.watches -= usize::from(!matches!(row.target, Target::Log { .. }));
         if let Ok(entry) = ids.0.find_entry(hash(row.id), |&it| it == number) {
             entry.remove();
         }
         if self.rows.is_empty() {
-            self.rows = Slab::new();
+            (self.rows, self.crowds) = Default::default();
         }
         row
     }
@@ -155,8 +178,11 @@ impl Table {
     /// `None` if it has no rows, as far as its token shows.
     #[inline]
     pub fn of_partition<'a>(&'a self, token: Token, partition: &'a [u8]) -> Option<Rows<'a>> {
-        self.within(TokenRange { first: token, last: token }).next()?;
-        Some(Rows { by_topic: &self.by_topic, token, partition })
+        self.crowds.get(crowd_cell(token)).filter(|&&rows| rows > 0)?;
+        let mut from_token = self.by_topic.range((token, None, 0)..).take_while(|it| it.0 == token);
+        let first = from_token.next()?;
+        let only = from_token.next().is_none().then_some(first);
+        Some(Rows { by_topic: &self.by_topic, token, partition, only })
     }
 
     pub fn within(&self, tokens: TokenRange) -> impl Iterator<Item = u32> {
@@ -171,6 +197,8 @@ pub(super) struct Rows<'a> {
     by_topic: &'a BTreeSet<Place>,
     token: Token,
     partition: &'a [u8],
+    /// If its token has no other, as is usual. That needs no further search.
+    only: Option<&'a Place>,
 }
 
 impl Rows<'_> {
@@ -188,9 +216,15 @@ impl Rows<'_> {
         name: &[u8],
         matches: fn(&[u8], &[u8]) -> bool,
     ) -> impl Iterator<Item = u32> {
-        let first = Topic::new(self.partition, kind, name);
-        let found = self.by_topic.range((self.token, Some(first.clone()), 0)..);
-        found.map_while(move |it| matches(&it.1.as_ref()?.0, &first.0).then_some(it.2))
+        let search = || {
+            let first = Topic::new(self.partition, kind, name);
+            self.by_topic.range((self.token, Some(first), 0)..)
+        };
+        let found =
+            self.only.into_iter().chain(self.only.is_none().then(search).into_iter().flatten());
+        found.map_while(move |it| {
+            matches(it.1.as_ref()?.name_in(self.partition, kind)?, name).then_some(it.2)
+        })
     }
 
     /// The watches of `key`'s prefixes. Each `Err` is some other watch, which has cost a further search.
@@ -222,6 +256,27 @@ mod tests {
             table.insert(Row::new(StreamId(0), id, ShardId(0), &wanted, 0), &mut ids);
         }
         table
+    }
+
+    #[test]
+    fn a_partitions_only_row_is_found_by_its_kind_and_name_for_as_long_as_it_lasts() {
+        let (mut table, mut ids) = (Table::default(), Ids::default());
+        for (id, room) in (0..).zip(["room", "other"]) {
+            let wanted = Subscription::prefix(room, "key");
+            table.insert(Row::new(StreamId(0), id, ShardId(0), &wanted, 0), &mut ids);
+        }
+        let token = Token::of(b"room");
+        let rows = table.of_partition(token, b"room").unwrap();
+        assert!(rows.named(Kind::Prefix, b"key").eq([0]));
+        assert!(rows.starting_with(Kind::Prefix, b"k").eq([0]));
+        assert_eq!(
+            rows.named(Kind::Prefix, b"k").count() + rows.named(Kind::Log, b"key").count(),
+            0
+        );
+        let colliding = table.of_partition(token, b"moor").unwrap();
+        assert_eq!(colliding.named(Kind::Prefix, b"key").count(), 0);
+        table.remove(0, &mut ids);
+        assert!(table.of_partition(token, b"room").is_none());
     }
 
     #[test]
