@@ -277,6 +277,12 @@ impl Header {
         Err(Error::ForeignPosition { resume_from: numbering.resume_from(cursor, self.counter) })
     }
 
+    /// Gets ready for that.
+    #[inline]
+    pub fn prefetch_numbering(&self) {
+        self.numbering.as_deref().into_iter().for_each(flotilla_types::prefetch::prefetch);
+    }
+
     fn means_the_end(&self, cursor: u64) -> bool {
         let has_only_skipped = self.has_skips() && self.epoch() == Epoch(0);
         cursor >= if has_only_skipped { LARGEST_SAFE_NUMBER } else { LARGEST_COUNTER }

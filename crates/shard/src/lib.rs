@@ -80,7 +80,7 @@ pub use keys::{Slot, SlotRange, is_partition_key};
 pub use losses::{Loss, Losses, ShardLosses};
 pub use max_ages::MaxAgeHistory;
 pub use numbers::{Leap, STRIDE};
-pub use read::{Lookup, Read};
+pub use read::{Lookup, Read, ReadAhead};
 pub use request_ids::FAR_AHEAD;
 pub use restore::{
     CheckedChunk, ChunkHead, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk,

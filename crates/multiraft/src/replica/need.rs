@@ -3,7 +3,7 @@
 use std::mem::offset_of;
 use std::ops::Range;
 
-use flotilla_shard::Shard;
+use flotilla_shard::{ReadAhead, Shard};
 use flotilla_types::prefetch::{CACHE_LINE, Reach, prefetch, prefetch_at, prefetch_start};
 
 use super::Replica;
@@ -39,8 +39,10 @@ impl Need {
     pub fn reaches(self, reach: Reach) -> bool {
         match self {
             Need::Confirm => false,
-            Need::Accept | Need::Ask | Need::Propose | Need::Release => reach == Reach::Near,
-            Need::Apply | Need::Answer | Need::Read | Need::Save | Need::Visit => true,
+            Need::Accept | Need::Ask | Need::Propose | Need::Read | Need::Release => {
+                reach == Reach::Near
+            }
+            Need::Apply | Need::Answer | Need::Save | Need::Visit => true,
         }
     }
 }
@@ -93,7 +95,6 @@ impl Replica {
         match need {
             _ if will_apply => self.state.prefetch(reach),
             Need::Accept | Need::Propose => entries.prefetch_for_mark(env.log),
-            Need::Read => self.state.prefetch_for_read(reach),
             Need::Save | Need::Release => {
                 if (need, reach) == (Need::Save, Reach::Near) {
                     prefetch(entries.marks());
@@ -122,9 +123,10 @@ impl Replica {
     }
 
     #[inline]
-    pub fn prefetch_row(&self, operation: &Operation, env: &Env, reach: Reach) {
-        if let Operation::Read(query) = operation {
-            self.state.prefetch_row(query, &**env.view, reach);
+    pub fn read_soon<'a>(&'a self, operation: &Operation, env: &Env<'a>) -> Option<ReadAhead<'a>> {
+        match operation {
+            Operation::Read(query) => self.state.read_soon(query, &**env.view),
+            Operation::Write(_) => None,
         }
     }
 }

@@ -5,6 +5,7 @@
 //! the full pages, copies what it wants from the last one, and merges them on its own thread. So no
 //! call here takes time in proportion to the buffer's contents.
 
+mod index;
 mod overlay;
 mod page;
 mod stack;
@@ -15,10 +16,9 @@ use std::mem;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use flotilla_types::prefetch::prefetch;
 use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table};
 
+use self::index::Index;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::page::Entry;
 use self::page::{Page, Place};
@@ -42,7 +42,7 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
 #[derive(Debug, Default)]
 pub(crate) struct Buffer {
-    index: HashTable<Indexed>,
+    index: Index,
     pub filter: GroupFilter,
     open: Page,
     full: Vec<Arc<Page>>,
@@ -92,18 +92,68 @@ pub(crate) type Sorting<'a> = Vec<Ranked<'a>>;
 /// With its key's rank among the tokens and within its token, and its age.
 type Ranked<'a> = ([u64; 2], Entry<'a>, Reverse<usize>);
 
-/// The last entry whose [group](group_of) has this hash. Groups that collide share a chain, and
-/// readers tell them apart, so a write never has to look at an older entry.
-#[derive(Clone, Copy, Debug)]
-struct Indexed {
-    hash: u32,
-    place: Place,
+/// The entries of one group in a shard's buffers, newest first.
+pub(crate) struct History<'a, G> {
+    group: G,
+    hash: GroupHash,
+    buffer: Option<&'a Buffer>,
+    next: Place,
+    older: Option<&'a Buffer>,
+}
+
+impl<'a, G> History<'a, G> {
+    #[inline(always)]
+    pub fn new(
+        group: G,
+        hash: GroupHash,
+        newer: Option<&'a Buffer>,
+        older: Option<&'a Buffer>,
+    ) -> Self {
+        let (buffer, older) = if newer.is_some() { (newer, older) } else { (older, None) };
+        let next = buffer.map_or(Place::NOWHERE, |it| it.index.last(hash));
+        History { group, hash, buffer, next, older }
+    }
+}
+
+impl<'a, G: AsRef<[u8]>> Iterator for History<'a, G> {
+    type Item = Entry<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        loop {
+            if let Some((_, entry)) = self.buffer?.follow(&mut self.next, self.group.as_ref()) {
+                return Some(entry);
+            }
+            self.buffer = self.older.take();
+            self.next = self.buffer?.index.last(self.hash);
+        }
+    }
+}
+
+/// An entry that is being fetched, from which the group's earlier ones can be.
+#[derive(Clone, Copy)]
+pub(crate) struct Trail<'a>(&'a Buffer, Place);
+
+impl<'a> Trail<'a> {
+    #[inline]
+    fn to(buffer: &'a Buffer, place: Place) -> Option<Trail<'a>> {
+        (place != Place::NOWHERE).then(|| {
+            buffer.page(place).prefetch_entry(place.offset);
+            Trail(buffer, place)
+        })
+    }
+
+    #[inline]
+    pub fn prefetch_previous(self) -> Option<Trail<'a>> {
+        let Trail(buffer, place) = self;
+        Trail::to(buffer, buffer.page(place).previous(place.offset))
+    }
 }
 
 impl Buffer {
     /// Makes room for about `entries` of `bytes` in all, up to the first page.
     pub fn reserve(&mut self, entries: usize, bytes: usize) {
-        self.index.reserve(entries, |indexed| widen(indexed.hash));
+        self.index.reserve(entries);
         self.open.reserve(bytes.min(FIRST_PAGE_BYTES));
     }
 
@@ -142,7 +192,7 @@ impl Buffer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.full_bytes + self.open.len() + self.index.len() * size_of::<Indexed>()
+        self.full_bytes + self.open.len() + self.index.bytes()
     }
 
     #[inline]
@@ -152,10 +202,22 @@ impl Buffer {
 
     #[inline]
     pub fn prefetch_index(&self) {
-        // A small index fits in a line or two. In a large one this is the wrong line, but cheap.
-        if let Some(last) = self.index.get_bucket(self.index.num_buckets() - 1) {
-            prefetch(last);
-        }
+        self.index.prefetch_if_small();
+    }
+
+    #[inline]
+    pub fn prefetch_index_for(&self, group: GroupHash) {
+        self.index.prefetch(group);
+    }
+
+    #[inline]
+    pub fn prefetch_last(&self, group: GroupHash) -> Option<Trail<'_>> {
+        Trail::to(self, self.index.last(group))
+    }
+
+    #[inline]
+    fn page(&self, place: Place) -> &Page {
+        self.full.get(place.page as usize).map_or(&self.open, |page| page)
     }
 
     /// `write_value` adds a few numbers to `value_bytes`.
@@ -193,8 +255,8 @@ impl Buffer {
     pub fn delete(&mut self, key: &[u8]) {
         self.push(key, 0, None::<fn(&mut Vec<u8>)>);
         if self.deletes.len() <= MOST_LISTED_DELETES {
-            let pushed = self.places(key, GroupHash::of(key)).next().map(|(place, _)| place);
-            self.deletes.extend(pushed);
+            let pushed = self.follow(&mut self.index.last(GroupHash::of(key)), key);
+            self.deletes.extend(pushed.map(|(place, _)| place));
         }
     }
 
@@ -207,32 +269,18 @@ impl Buffer {
             .then(|| self.deletes.iter().map(key_at))
     }
 
-    /// The entries of `group`, newest first.
-    #[inline]
-    pub fn history(
-        &self,
-        group: impl AsRef<[u8]>,
-        hash: GroupHash,
-    ) -> impl Iterator<Item = Entry<'_>> {
-        self.places(group, hash).map(|(_, entry)| entry)
-    }
-
-    #[inline]
-    fn places(
-        &self,
-        group: impl AsRef<[u8]>,
-        GroupHash(hash): GroupHash,
-    ) -> impl Iterator<Item = (Place, Entry<'_>)> {
-        let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
-        let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
-        let chain = std::iter::from_fn(move || {
-            let place @ Place { page, offset } =
-                Some(next).filter(|&place| place != Place::NOWHERE)?;
-            let page = self.full.get(page as usize).map_or(&self.open, |page| page);
-            next = page.previous(offset);
-            Some((place, page.entry(offset)))
-        });
-        chain.filter(move |(_, entry)| group_of(entry.key) == group.as_ref())
+    /// The last entry of `group` in the chain from `next`, which is left at the one before.
+    #[inline(always)]
+    fn follow(&self, next: &mut Place, group: &[u8]) -> Option<(Place, Entry<'_>)> {
+        while *next != Place::NOWHERE {
+            let (place, page) = (*next, self.page(*next));
+            *next = page.previous(place.offset);
+            let entry = page.entry(place.offset);
+            if group_of(entry.key) == group {
+                return Some((place, entry));
+            }
+        }
+        None
     }
 
     /// Every entry, oldest first.
@@ -263,7 +311,7 @@ impl Buffer {
 
     /// The same, but it may leave out what was written before the last entry of `key`.
     pub fn share_since(&self, key: &[u8], ranges: &[Range<Key>], overlay: &mut Overlay) {
-        let last = self.places(key, GroupHash::of(key)).next();
+        let last = self.follow(&mut self.index.last(GroupHash::of(key)), key);
         self.share_from_page(last.map_or(0, |(place, _)| place.page as usize), ranges, overlay);
     }
 
@@ -287,16 +335,9 @@ impl Buffer {
             self.make_room(bytes);
         }
         let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
-        let group @ GroupHash(hash) = GroupHash::of(group_of(key));
+        let group = GroupHash::of(group_of(key));
         self.filter.add(group);
-        let matches = |indexed: &Indexed| indexed.hash == hash;
-        let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
-            hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
-            hash_table::Entry::Vacant(vacant) => {
-                vacant.insert(Indexed { hash, place });
-                Place::NOWHERE
-            }
-        };
+        let previous = self.index.replace(group, place);
         self.open.push(key, previous, write);
         if !self.full.is_empty() {
             // So busy a shard's next write probably follows at once.
@@ -340,12 +381,6 @@ fn rank_by_first_difference(entries: &mut [Ranked]) {
 #[inline]
 fn group_of(key: &[u8]) -> &[u8] {
     if Space::of(key) == Some(Space::Records) { keys::without_position(key) } else { key }
-}
-
-/// The table takes its buckets from a hash's low bits and its tags from the high ones.
-#[inline]
-pub(crate) fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+use flotilla_types::prefetch::{CACHE_LINE, Reach, prefetch, prefetch_end};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::Key;
@@ -102,6 +102,13 @@ impl Page {
     #[inline]
     pub(super) fn prefetch_far_ahead(&self) {
         prefetch_end(&self.bytes, 10);
+    }
+
+    /// Enough of it for a typical message.
+    #[inline]
+    pub(super) fn prefetch_entry(&self, offset: u32) {
+        let rest = &self.bytes[offset as usize..];
+        prefetch(&rest[..rest.len().min(3 * CACHE_LINE)]);
     }
 
     pub(super) fn bytes_mut(&mut self) -> &mut [u8] {

@@ -97,14 +97,40 @@ impl RowCache {
     }
 }
 
-impl Rows<'_> {
+/// A row that is about to be wanted.
+#[derive(Clone, Copy)]
+pub(crate) struct RowAhead<'a>(&'a Table, table::Hash);
+
+impl RowAhead<'_> {
+    #[inline]
+    pub fn prefetch(self, reach: Reach) {
+        self.0.prefetch(self.1, reach);
+    }
+}
+
+impl<'a> Rows<'a> {
     /// Gets ready for the row of a partition or a log.
     #[inline]
     pub(crate) fn prefetch(self, row_key: &[u8], reach: Reach) {
-        if reach == Reach::Near {
-            self.cache.slots.prefetch(row_key);
+        match reach {
+            Reach::Near => _ = self.ahead(row_key),
+            Reach::Far => self.cache.table.prefetch(self.cache.table.hash(row_key), reach),
         }
-        self.cache.table.prefetch(self.cache.table.hash(row_key), reach);
+    }
+
+    /// Does the [near](Reach::Near) part of that.
+    #[inline]
+    pub(crate) fn ahead(self, row_key: &[u8]) -> RowAhead<'a> {
+        self.cache.slots.prefetch(row_key);
+        let row = RowAhead(&self.cache.table, self.cache.table.hash(row_key));
+        row.prefetch(Reach::Near);
+        row
+    }
+
+    #[inline]
+    pub(crate) fn tail_ahead(self, log: &[u8]) -> RowAhead<'a> {
+        self.cache.slots.prefetch_drops(log);
+        self.ahead(log)
     }
 
     /// Drops the row that an item's or a log's damaged value may have come from.

@@ -70,6 +70,11 @@ impl Slots {
     }
 
     #[inline]
+    pub fn prefetch_drops(&self, key: &[u8]) {
+        prefetch(self.logs_dropped(key));
+    }
+
+    #[inline]
     pub fn tails_valid_from(&self, key: &[u8]) -> Number {
         self.of(key).valid_from().max(self.logs_dropped(key).load(SeqCst))
     }

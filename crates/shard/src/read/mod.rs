@@ -1,6 +1,7 @@
 //! Answers queries from the buffers and cached rows where they suffice, and otherwise prepares
 //! a lookup.
 
+mod ahead;
 mod gaps;
 mod list;
 mod records;
@@ -13,9 +14,9 @@ use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 use flotilla_engine::Trail;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
-use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, RawAnswer, ShardTime};
 
+pub use self::ahead::ReadAhead;
 use self::list::{Lister, Listing};
 use self::records::{Doubt, LogRead, Wanted};
 pub(crate) use self::records::{Places, StoredPage, log_page};
@@ -24,7 +25,7 @@ pub(crate) use self::vacancies::{Since, Vacancies};
 use crate::batch::{Task, through};
 use crate::cache::Offered;
 use crate::cache::items::{self, Asker};
-use crate::keys::{self, Key, Partition, Space};
+use crate::keys::{self, Key, Partition};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
 use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View};
@@ -162,19 +163,6 @@ impl Shard {
             return None;
         };
         Some(page.decode())
-    }
-
-    /// Gets ready the cached row that `query` is about to look for.
-    #[inline]
-    pub fn prefetch_row(&self, query: &Query, view: &dyn View, reach: Reach) {
-        let partition = Partition::new(self.slot, query.partition());
-        let row_key = match query {
-            Query::Get { .. } => partition.prefix(Space::Items),
-            Query::Read { log, range: LogRange::LATEST, .. }
-            | Query::ReadLog { log, range: LogRange::LATEST, .. } => partition.log(log),
-            _ => return,
-        };
-        view.rows().inspect(|rows| rows.prefetch(&row_key, reach));
     }
 
     fn list(&self, listing: Listing, limit: u32, view: &Arc<dyn View>) -> Read<RawAnswer> {

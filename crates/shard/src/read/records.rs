@@ -12,7 +12,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use flotilla_types::limits::PAGE_ITEMS;
+use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::{
     EncodedPage, LogRange, RESTORE_KEY, RawAnswer, Record, RecordKind, ShardTime, WallTime,
 };
@@ -40,6 +40,9 @@ const MOST_GUESSED_BYTES: usize = 1 << 10;
 
 /// Erasures that are read at a time, once a page's worth has not been enough.
 const FURTHER_ERASURES: usize = 1024;
+
+/// It is too large to be returned.
+type BufferedPage<'a> = SmallVec<[Packed<'a>; 16]>;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Wanted {
@@ -150,12 +153,13 @@ impl Shard {
         let has_erasures = read.state.is_some_and(|state| state.last_erased > 0);
         let erasure =
             |log: &[u8], at| has_erasures.then(|| self.buffered_erasure(log, at)).flatten();
-        let shows_the_end = |page: &SmallVec<_>| match range {
-            LogRange::From(_) => !page.is_empty(),
+        let mut buffered = BufferedPage::new();
+        let begins_in_buffers = self.fill_buffered_page(&read, &mut buffered).is_some();
+        let shows_the_end = match range {
+            LogRange::From(_) => !buffered.is_empty(),
             _ => range == LogRange::LATEST,
         };
-        let buffered = self.buffered_page(&read).filter(|page| !wanted.end || shows_the_end(page));
-        let Some(buffered) = buffered else {
+        if !begins_in_buffers || wanted.end && !shows_the_end {
             match self.buffered_records(&read.log).map(|mut records| records.next()) {
                 // Each erasure comes with a marker, so the buffers have none of those either.
                 Some(None) => return self.defer(view.clone(), Plan::Log(read.into())),
@@ -164,12 +168,12 @@ impl Shard {
             let positions = read.mark.max(1)..u64::MAX;
             let ranges = [keys::erasures, keys::records].map(|of| of(&read.log, positions.clone()));
             return self.defer(self.overlay(&ranges, view), Plan::Log(read.into()));
-        };
+        }
         if matches!(range, LogRange::From(_)) {
             read.end = buffered.last().map(|last| last.shown);
         }
-        let is_full =
-            !buffered.into_iter().all(|it| read.push(it, erasure(&read.log, it.position)));
+        read.reserve_for(&buffered);
+        let is_full = !buffered.iter().all(|&it| read.push(it, erasure(&read.log, it.position)));
         if is_full || matches!(range, LogRange::From(_)) || read.mark > self.stored_counter {
             return self.ready(read.finish(), view);
         }
@@ -190,9 +194,9 @@ impl Shard {
         }
     }
 
-    /// The buffered records that begin the page, in the order of reading. `None` if the page does not
+    /// Finds the buffered records that begin the page, in the order of reading. `None` if the page does not
     /// begin in the buffers, or finding it would take long, or it is unclear which have expired.
-    fn buffered_page(&self, read: &LogRead) -> Option<SmallVec<[Packed<'_>; 16]>> {
+    fn fill_buffered_page<'a>(&'a self, read: &LogRead, page: &mut BufferedPage<'a>) -> Option<()> {
         // A mark that only the engine knows is no higher than this, so it hides no buffered record.
         let first_buffered = self.stored_counter + 1;
         let wanted = read.positions();
@@ -202,7 +206,7 @@ impl Shard {
             LogRange::Before(_) => read.room.items,
             LogRange::From(_) | LogRange::Since(_) => return None,
         };
-        let (mut page, mut oldest) = (SmallVec::<[Packed; 16]>::new(), ShardTime::NEVER);
+        let mut oldest = ShardTime::NEVER;
         let (history, mut hidden) = (self.buffered_records(&read.log)?, 0);
         for (step, record) in history.take_while(|it| it.position >= wanted.start).enumerate() {
             if step == LONGEST_WALK {
@@ -229,7 +233,7 @@ impl Shard {
         if matches!(read.range, LogRange::From(_)) {
             page.reverse();
         }
-        (!may_have_expired).then_some(page)
+        (!may_have_expired).then_some(())
     }
 }
 
@@ -308,6 +312,15 @@ impl LogRead {
             }
             LogRange::Since(_) => first..u64::MAX,
             LogRange::Before(end) => first..self.passed.unwrap_or(end),
+        }
+    }
+
+    /// Makes room at once for a page that the buffers fill.
+    #[inline]
+    fn reserve_for(&mut self, buffered: &[Packed]) {
+        if let Some(page) = buffered.get(..self.room.items) {
+            let bytes: usize = page.iter().map(|it| it.value.len()).sum();
+            self.page.reserve(page.len() + 2, bytes.min(PAGE_BYTES));
         }
     }
 

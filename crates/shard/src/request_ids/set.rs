@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::outcome::{Encoded, Remembered};
-use crate::buffer::{GroupHash, widen};
+use crate::buffer::GroupHash;
 use crate::scoped_id::ScopedId;
 use crate::seal::Fingerprint;
 
@@ -54,6 +54,12 @@ struct Index {
 }
 
 type Table = HashTable<(u32, u32)>;
+
+/// A table takes its buckets from a hash's low bits and its tags from the high ones.
+#[inline]
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
 
 impl Index {
     const FIRST_TABLE_IDS: usize = 800;

@@ -2,7 +2,7 @@
 
 use flotilla_types::ShardId;
 
-use super::prefetch::for_each_prefetched_with;
+use super::prefetch::for_each_read_prefetched;
 use super::{NO_EVENT, Replicas, for_each_prefetched};
 use crate::Request;
 use crate::replica::raft::numbers::Term;
@@ -55,11 +55,7 @@ impl Replicas {
         for_each_prefetched(self, env, &mut steps, need, |replicas, (shard, step)| {
             replicas.fast(shard, env, |replica, out| replica.step(step, env, out));
         });
-        let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
-        let row = |replica: &Replica, (_, request): &(Term, Request), reach| {
-            replica.prefetch_row(&request.operation, env, reach);
-        };
-        for_each_prefetched_with(self, env, &mut reads, need, row, |replicas, (term, request)| {
+        for_each_read_prefetched(self, env, &mut reads, |replicas, (term, request)| {
             let shard = request.shard;
             if !replicas.holds(shard) {
                 return replicas.push(shard, Event::Request(request));
