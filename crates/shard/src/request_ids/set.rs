@@ -48,6 +48,8 @@ pub(crate) struct IdSet {
 struct Index {
     /// It takes ids of any date until it is full, since a table costs more than a few entries.
     first: Table,
+    /// The latest stretch of which that has any.
+    first_through: u64,
     by_stretch: BTreeMap<u64, Table>,
     len: usize,
     bytes: usize,
@@ -62,22 +64,28 @@ fn widen(hash: u32) -> u64 {
 }
 
 impl Index {
-    const FIRST_TABLE_IDS: usize = 800;
+    const FIRST_TABLE_IDS: usize = 3500;
 
     #[inline]
     fn find<'a>(&self, id: ScopedId, entries: &'a [Entry]) -> Option<&'a Entry> {
         let hash = hash_of(id);
         let is_it = |&(other, at): &_| other == hash && entries[at as usize].0 == id;
-        let mut tables = self.by_stretch.get(&stretch_of(id)).into_iter().chain([&self.first]);
-        Some(&entries[tables.find_map(|it| it.find(widen(hash), is_it))?.1 as usize])
+        let (stretch, find) =
+            (stretch_of(id), |table: &Table| table.find(widen(hash), is_it).copied());
+        let in_first = || (stretch <= self.first_through).then_some(&self.first).and_then(find);
+        Some(&entries[self.by_stretch.get(&stretch).and_then(find).or_else(in_first)?.1 as usize])
     }
 
     #[inline(never)]
     fn extend(&mut self, entries: &[Entry]) {
+        prefetch(&entries[self.len..]);
         for run in entries[self.len..].chunk_by(|a, b| stretch_of(a.0) == stretch_of(b.0)) {
-            let table = match self.len < Index::FIRST_TABLE_IDS {
-                true => &mut self.first,
-                false => self.by_stretch.entry(stretch_of(run[0].0)).or_default(),
+            let stretch = stretch_of(run[0].0);
+            let table = if self.len < Index::FIRST_TABLE_IDS {
+                self.first_through = self.first_through.max(stretch);
+                &mut self.first
+            } else {
+                self.by_stretch.entry(stretch).or_default()
             };
             self.bytes -= table.allocation_size();
             for (at, entry) in (self.len as u32..).zip(run) {
@@ -134,6 +142,7 @@ impl IdSet {
     #[inline]
     pub fn prefetch(&self) {
         prefetch_end(&self.entries, 1);
+        self.index.as_deref().into_iter().for_each(prefetch);
     }
 
     /// When the oldest and the newest were made.
@@ -237,6 +246,26 @@ fn stretch_of(id: ScopedId) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_id_is_found_whichever_table_took_it_and_however_its_date_strays() {
+        let id = |number: u64| {
+            let mut id = ScopedId::first_at(WallTime(number / 10 + number * 7919 % 500));
+            id.0[8..16].copy_from_slice(&number.to_be_bytes());
+            id
+        };
+        let (mut set, count) = (IdSet::default(), 3 * Index::FIRST_TABLE_IDS as u64);
+        for number in 0..count {
+            assert!(set.get(id(number)).is_none());
+            set.insert(
+                id(number),
+                Remembered { fingerprint: None, outcome: Encoded::Version(number) },
+            );
+        }
+        for number in 0..count {
+            assert_eq!(set.get(id(number)).map(|it| it.outcome), Some(Encoded::Version(number)));
+        }
+    }
 
     #[test]
     fn no_flipped_bit_of_an_id_or_its_outcome_reaches_a_retry_or_a_checkpoint() {
