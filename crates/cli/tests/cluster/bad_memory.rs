@@ -9,6 +9,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_types::RequestId;
 use rustix::process::Signal;
 
+use crate::front_end::leader_and_other;
 use crate::harness::{Cluster, eventually};
 
 /// It is a counter too, and still is with its first bit flipped.
@@ -62,8 +63,9 @@ async fn no_call_returns_a_value_that_was_altered_in_its_leaders_memory() {
         (&append, &back_up, ""),
     ];
     for (write, call, expected) in cases {
+        // There is one shard, and any other leader of it is about to hand over.
+        let (leader, _) = leader_and_other(&cluster).await;
         cluster.run(write).await.text();
-        let leader = cluster.leader_of("room").await;
         let found = |cluster: &Cluster| {
             cluster
                 .nodes()
