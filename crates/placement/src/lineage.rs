@@ -83,6 +83,16 @@ impl Lineage {
         self.has_had(caller).then_some(()).ok_or(Error::UnknownName { name: self.name() })
     }
 
+    /// Refuses a node that has missed a recovery or a move, since it may have been given up. One that has only yet to
+    /// hear of the name that finalizing gave is taken.
+    pub fn check_node(&self, caller: Option<HistoryName>) -> Result<(), Error> {
+        let is_first_name = self.names.len() == 1 && self.rescued_at.is_empty();
+        match self.name() {
+            Some(name) if caller != Some(name) && !is_first_name => Err(Error::Renamed { name }),
+            _ => Ok(()),
+        }
+    }
+
     /// If not, every shard takes the caller. It is quicker than asking about each.
     pub fn may_refuse(&self, caller: Option<HistoryName>) -> bool {
         caller != self.name()

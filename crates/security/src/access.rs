@@ -125,6 +125,10 @@ impl Pass {
         self.role >= role && !self.prefixes.is_empty()
     }
 
+    pub fn is_of_a_node(&self) -> bool {
+        self.role == Role::Node
+    }
+
     /// Whether the credential has been removed, or its rights changed.
     pub fn is_revoked(&self) -> bool {
         self.revoked.load(Relaxed)

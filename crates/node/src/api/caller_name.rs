@@ -4,12 +4,14 @@
 //! node ends every connection that has carried data, and callers come back to be judged again. `recover` rescues no
 //! shard until every node has that map.
 //!
-//! A node judges a call before it passes it on, and then makes it under its own name.
+//! A node judges a call before it passes it on, and then makes it under its own name. That must be the present one,
+//! since a node that a recovery has given up goes by the users that it last knew, for ever.
 
 use std::sync::Arc;
 
 use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata;
+use flotilla_security::Pass;
 use flotilla_types::{Error, HistoryName, ShardId};
 use tonic::metadata::MetadataMap;
 
@@ -20,9 +22,16 @@ use super::Front;
 pub struct CallerName(Option<(Option<HistoryName>, Arc<ClusterMap>)>);
 
 impl CallerName {
-    pub fn of(headers: &MetadataMap, map: &Arc<ClusterMap>) -> Result<CallerName, Error> {
+    pub fn of(
+        headers: &MetadataMap,
+        pass: Option<&Pass>,
+        map: &Arc<ClusterMap>,
+    ) -> Result<CallerName, Error> {
         let name = metadata::name_in(headers.as_ref())?;
         map.lineage().check_known(name)?;
+        if pass.is_some_and(Pass::is_of_a_node) {
+            map.lineage().check_node(name)?;
+        }
         Ok(CallerName(map.lineage().may_refuse(name).then(|| (name, map.clone()))))
     }
 

@@ -200,7 +200,7 @@ impl Front {
         Origin { account, buffers, pass, payer, from }: Origin,
     ) -> Result<(Context, Membership), Error> {
         let membership = self.membership()?;
-        let name = CallerName::of(headers, &membership.map)?;
+        let name = CallerName::of(headers, pass.as_deref(), &membership.map)?;
         metadata::check_pin(headers, membership.map.cluster())?;
         let context = Context {
             account,

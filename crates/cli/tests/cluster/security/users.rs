@@ -124,6 +124,26 @@ async fn a_revocation_names_the_nodes_that_lack_it_and_outlasts_the_file_restart
 }
 
 #[tokio::test]
+async fn a_node_that_a_recovery_gave_up_forwards_nothing_for_a_user_who_was_revoked_since() {
+    let mut secured = Secured::start().await;
+    let ann = secured.add_user("ann --role write").await;
+    let lost = secured.cluster.id(2).await.0 as usize - 1;
+    secured.cluster.kill([2]);
+    recover_without(&secured.cluster, &[lost]).await;
+    secured.cluster.run("user revoke ann").await.text();
+
+    secured.cluster.restart(2);
+    assert_eq!(secured.first_says(2, &ann).await, Code::Ok, "it never learns of the revocation");
+    for _ in 0..3 {
+        let mut request = tonic::Request::new(put("lobby"));
+        request.set_timeout(Duration::from_secs(2));
+        assert_ne!(code(secured.stub(&ann, 2).put(request).await), Code::Ok);
+    }
+    secured.cluster.kill([2]);
+    assert_eq!(secured.cluster.run("get lobby k").await.status, Some(3));
+}
+
+#[tokio::test]
 async fn a_node_that_has_no_map_yet_sends_the_clusters_users_elsewhere() {
     let mut secured = Secured::start().await;
     let ann = secured.add_user("ann --role read").await;
