@@ -20,6 +20,7 @@ rare_paths! {
     OrdinaryRead: "a read took the ordinary path",
     Exception: "a follower handed an append to the ordinary path",
     HeldFrames: "frames were held for a sync",
+    StepsPutOff: "a turn left its steps for the next",
     OverlappingTurns: "a turn began while another loop was in one",
     Gathering: "a turn ended with the batching timer running",
     Checkpoint: "a checkpoint was published",

@@ -229,6 +229,8 @@ impl Sim {
         }
         let is_gathering = latest(Supervisor::takes_requests_at) > now.moment;
         self.coverage.hit_if(supervisor.holds_frames(), Rare::HeldFrames);
+        let is_half_done = own.workers.iter().any(|it| supervisor.is_half_done(it));
+        self.coverage.hit_if(is_half_done, Rare::StepsPutOff);
         self.coverage.hit_if(is_gathering, Rare::Gathering);
         let others = supervisor.due().iter().filter(|&it| !own.workers.contains(it)).collect();
         self.wake_in_time(node, place);

@@ -11,6 +11,7 @@
 //!
 //! A frame sent in a resting node's turn could not yet acknowledge what the turn has logged, and the next would leave
 //! a whole period later. So the turn's sync ends the rest. Where the period is long, frames are *held* until then.
+//! Where it is short, a round first logs and sends, and applies and answers in a second turn, while the disk works.
 //! See journal/decisions/two-threads-on-two-cores.md.
 
 use std::time::Duration;
@@ -72,10 +73,14 @@ impl Batching {
         self.held_for.is_some()
     }
 
-    /// Whether a sync's report ends the rest. In a long period it does only for held frames, since a node
-    /// with many neighbours cannot afford a second frame to each.
+    /// Whether it rests, and can still afford a second frame to each neighbour in a period.
+    pub fn has_short_rounds(&self) -> bool {
+        !self.rest.is_zero() && self.period < HOLD_FROM
+    }
+
+    /// Whether a sync's report ends the rest.
     pub fn wakes_for_sync(&self) -> bool {
-        self.is_holding() || !self.rest.is_zero() && self.period < HOLD_FROM
+        self.is_holding() || self.has_short_rounds()
     }
 
     /// Whether this turn's frames are held. They are only if the disk keeps up with the timer, so that

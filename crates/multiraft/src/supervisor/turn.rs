@@ -76,6 +76,7 @@ impl Supervisor {
             checkpoint_stride: self.checkpointer.stride(seen_bytes, sharers, &self.config),
             synced: desk.synced(self.syncs.synced),
             fires,
+            sends_first: self.batching.has_short_rounds(),
             review_stride,
             finds_neighbours: self.neighbour_search.awaited.contains(worker.number()),
             // Only this node's own stop refuses writes. Another's must still hold them back.
@@ -206,7 +207,16 @@ impl Supervisor {
     /// The next turn of `worker` should not begin before this, whatever arrives. Call it after a turn.
     pub fn rests_until(&self, worker: usize) -> Moment {
         let desk = &self.desks[worker];
-        self.batching.rests_until(desk.began_at).min(desk.fires_at)
+        match desk.last.has_put_off_steps {
+            true => desk.began_at,
+            false => self.batching.rests_until(desk.began_at).min(desk.fires_at),
+        }
+    }
+
+    /// Whether the last turn of `worker` only logged and sent, so that its next should follow at once, to apply and
+    /// to answer. Peers and clients are best left out of that one.
+    pub fn is_half_done(&self, worker: usize) -> bool {
+        self.desks[worker].last.has_put_off_steps
     }
 
     /// Whether a sync is under way whose report ends the rest early. Peers and clients

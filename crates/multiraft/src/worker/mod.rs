@@ -43,6 +43,8 @@ pub struct Worker {
     pub(crate) in_flight: usize,
     /// That turn has sent requests on their way.
     pub(crate) has_fired: bool,
+    /// That turn has left its steps for the next, which should follow at once.
+    pub(crate) has_put_off_steps: bool,
     /// That turn has left reads for the disk.
     pub(crate) has_looked_up: bool,
     /// As that turn found them, if it was told to.
@@ -61,6 +63,8 @@ pub struct Brief {
     pub synced: BatchNo,
     /// The batching timer has come due, so requests go.
     pub fires: bool,
+    /// Turns are long, so what has to go to the log or to peers should not wait for the steps.
+    pub sends_first: bool,
     pub review_stride: usize,
     pub finds_neighbours: bool,
     pub checkpoint_stride: Stride,
@@ -87,6 +91,7 @@ impl Worker {
             brief: Brief::default(),
             in_flight: 0,
             has_fired: false,
+            has_put_off_steps: false,
             has_looked_up: false,
             neighbours: BTreeSet::new(),
             review: Arc::default(),
@@ -126,7 +131,10 @@ impl Worker {
         if self.has_fired {
             sender.send_requests(replicas, env);
         }
-        if replicas.wake_at() <= env.now || replicas.is_reviewing() {
+        let has_something_to_send = self.has_fired || !replicas.out.records.is_empty();
+        let may_put_off = brief.sends_first && !self.has_put_off_steps && brief.review_stride == 0;
+        self.has_put_off_steps = may_put_off && has_something_to_send && replicas.has_only_steps();
+        if !self.has_put_off_steps && (replicas.wake_at() <= env.now || replicas.is_reviewing()) {
             replicas.take_steps(env);
             replicas.run(&self.review, brief.review_stride, env);
         }

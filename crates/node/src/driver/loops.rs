@@ -41,6 +41,7 @@ pub struct Plan {
     requests_at: Moment,
     next_turn: Moment,
     pub rests_until: Moment,
+    is_half_done: bool,
     pub awaits_sync: bool,
     pub period: Duration,
 }
@@ -53,6 +54,7 @@ impl Plan {
             requests_at: each(Supervisor::takes_requests_at).max().unwrap_or_default(),
             next_turn: each(Supervisor::next_turn).fold(Moment::NEVER, Moment::min),
             rests_until: each(Supervisor::rests_until).max().unwrap_or(began + short_rest),
+            is_half_done: workers.iter().any(|it| supervisor.is_half_done(it)),
             awaits_sync: supervisor.awaits_sync(),
             period: supervisor.batching_period(),
         }
@@ -98,6 +100,13 @@ impl Loop {
 
     /// The loop has been at work since `began`.
     pub fn take_turn(&mut self, began: Instant, hears_clients: bool) {
+        self.take_one_turn(began, hears_clients);
+        if self.plan.is_half_done {
+            self.take_one_turn(Instant::now(), false);
+        }
+    }
+
+    fn take_one_turn(&mut self, began: Instant, hears_clients: bool) {
         self.keep_to_own_cores();
         let driver = &*self.driver;
         let (handle, meter) = (&*driver.handle, &driver.metrics.loops[self.number]);

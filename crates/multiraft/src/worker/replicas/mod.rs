@@ -122,16 +122,24 @@ impl Replicas {
 
     /// When there is next something to do, apart from a review. `Moment(0)` if there is now.
     pub fn wake_at(&self) -> Moment {
-        let is_idle = self.ready.is_empty()
-            && self.visits.is_empty()
+        let is_idle =
+            self.ready.is_empty() && self.is_ordinary_path_idle() && !self.changes.has_work();
+        if is_idle { self.agenda.wake_at().min(self.departed.wake_at()) } else { Moment(0) }
+    }
+
+    /// Whether the fast path has steps to take, and nothing waits for the ordinary path but its timers.
+    pub fn has_only_steps(&self) -> bool {
+        !self.ready.is_empty() && self.is_ordinary_path_idle()
+    }
+
+    fn is_ordinary_path_idle(&self) -> bool {
+        self.visits.is_empty()
             && self.sections.is_empty()
             && self.after_messages.is_empty()
             && self.births.is_empty()
             && self.searched_until.is_none()
             && !self.resync.is_due()
             && self.out.list_queue.is_empty()
-            && !self.changes.has_work();
-        if is_idle { self.agenda.wake_at().min(self.departed.wake_at()) } else { Moment(0) }
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
