@@ -3,7 +3,7 @@
 **The problem.** `fleet` held 25,000 writes/s on three nodes of two cores, and the target is 72,000. Its p99 broke while a quarter of the cores was idle, and threads queued for a core.
 
 **The decision.** A node keeps no more busy threads than it has cores, keeps them apart, and lets those that requests wait for go first. One rule sets the length of a round from the CPU in use.
-A sync ends a rest. Clients gather for longer, and **replies are not held**, though that was the plan.
+A round logs and sends before it applies, and a sync ends a rest. Clients gather for longer, and **replies are not held**, though that was the plan.
 
 ## How it was measured
 
@@ -78,6 +78,54 @@ Three waits can save CPU: the round of the loops, the client's gathering, and th
 - Holding was built twice: with a rest for each connection after its visit, and as sweeps over all connections. Both are in [a patch](two-threads-on-two-cores.patch). It saves about 1 µs for each millisecond that it adds, which is no better than a longer round, and a busy front thread holds replies by itself.
 
 So there is one rule. A round grows with the square of the load, from nothing at 55% of the CPU to 2.25 ms at 87%. Clients gather for four times as long as it exceeds 1 ms. The load is averaged over 0.8 s.
+
+## Sending first
+
+Applying and reading are over half of a busy turn, and the turn's frames and batch waited for them, at the leader and again at the follower. So a round is now two turns. The first checks appends, proposes, logs and sends. The second takes the steps, while the disk and the peers work.
+Steps already waited in a queue within a turn, so nothing new can come between them. They are put off only once, and never while the ordinary path has anything queued.
+
+| Write p50; p99, ms, in turn | Two halves | One turn |
+|---|---|---|
+| `fleet` at 60,000, for 10 s | 12.7; 38, and 12.9; 23 | 19.2; 35, and 15.7; 29 |
+| A small store at 30,000, with rounds of 2 ms, on a shared machine: the p50 | 9.8, 9.7, 9.5 | 10.9, 10.9, 11.6 |
+| `chat` at 110,000, likewise | 10.8, 11.3, 11.1 | 12.1, 11.2, 11.5 |
+
+The median gains 1 to 3 ms in `fleet`, and little in `chat`. The p99 is not settled. On the small store it cost the loop and the front end 1 to 4 µs each, since reads and writes now finish apart more often.
+
+## The result
+
+These compare the commit before these changes (`6dce881f`, whose front end already works in phases) with all of them, in plain builds with the newer generator. No answer was wrong. Cells have the worst window's p99 in ms, for each of three rounds.
+The two `fleet` clusters shared a disk, and took turns with steps of 20 s, so each also had idle time in which to merge. **That flatters both**, as the shape asks for 5 minutes. A dagger marks a step that the host disturbed.
+
+| `fleet`, writes/s | Before | µs | Now | µs | Its p50, ms |
+|---|---|---|---|---|---|
+| 32,000 | 18; 29 †; 18 | 138; 149; 132 | | | |
+| 40,000 | 38 †; 23; 21 | 123; 116; 122 | | | |
+| 50,000 | | | **21; 18; 18** | 102; 100; 98 | 10.7; 9.9; 9.0 |
+| 58,000 | | | 35 †; **23; 20** | 92; 89; 87 | 14.5; 12.7; 10.4 |
+| 66,000 | | | 59 †; 33; 29 | 83; 84; 80 | 16.5; 17.5; 13.4 |
+
+The older build was not tried above 40,000, so the gain in capacity is at most 45%. **The target of 72,000 is missed.**
+The newer build's warm-up, at 45,000 with a cold cache and just after the other cluster's preload, had a window of 741 ms and 1,475 failed calls, whose kind we did not record. Its syncs' p99 was 12 ms, so the shared disk was probably at its limit. The older build warmed up at 25,000.
+
+The other shapes ran side by side on one disk, for 10 s, and swapped cores between rounds.
+
+| | Before | p50 | Now | p50 |
+|---|---|---|---|---|
+| `crowd` at 32,000 | 12; 13; 12 | 5.8; 6.6; 6.1 | 13; 13; 11 | 5.4; 5.5; 5.2 |
+| `crowd` at 44,000 | 52; 39; 54 | 13.0; 12.8; 12.3 | 36; 40; 27 | 10.0; 10.1; 7.8 |
+| `chat` at 100,000 | 12; 13; 12 | 5.3; 5.4; 5.4 | 11; 10; 10 | 5.3; 5.2; 5.1 |
+| `chat` at 190,000 | 19; 19; 24 | 10.6; 10.0; 9.9 | **22; 27; 34** | 8.5; 8.5; 8.3 |
+
+**`chat`'s tail at 190,000 was worse in all three rounds,** for writes alone: the reads' p99 was 16 or 17 ms, against 16 to 22. We did not trace it. Shorter rounds leave a checkpoint less idle time, and the old rule lengthened them within 0.2 s of its start, so that is the first thing to try.
+At 100,000 `chat` spends 42 µs where it spent 35 to 39, and still misses its target of 6 ms. It reached 6 or 7 only with its data in memory and no rest at all.
+
+## What stands in the way
+
+At 66,000 writes/s the cores are 88 to 92% full. A write and its reads cost the front end 31 µs, the loop 31, the read pool 12, the log 3 and the engine about 4. Waiting longer would reach 72,000, at a p99 of 38 ms. Within 25 ms they must cost about 72 µs, which is an eighth less.
+The generator is not the limit: it takes 6 cores at that rate, and was at most 1 ms late. Its profile is flat, and was left alone.
+
+Not tried: nodes of over two cores, the lone write, and callers who each wait for their reply. Gathering is asked of every client, though one of `crowd`'s calls too seldom to gain by it.
 
 ## Wrong guesses
 
