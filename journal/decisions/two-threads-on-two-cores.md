@@ -73,7 +73,7 @@ Three waits can save CPU: the round of the loops, the client's gathering, and th
 | | 2 | 4 | 5 | 19.3; 31 | 73 | 24 |
 | 72,000 | 2.5 | 4 | 5 | 23.3; 38 | 70 | 24 |
 
-- A write waits for about four rounds, so they should be short until the cores are nearly full. The old rule had reached 2 ms and 4 ms of gathering at 85%, and half of that at 75%.
+- A write waits for about four rounds, so they should be short until the cores are nearly full. The old rule had reached 2 ms and 4 ms of gathering at 85%, and 1.5 and 2 at 75%.
 - A call gathers only once, and on a full node that costs no latency at all, since it shortens the queue.
 - Holding was built twice: with a rest for each connection after its visit, and as sweeps over all connections. Both are in [a patch](two-threads-on-two-cores.patch). It saves about 1 µs for each millisecond that it adds, which is no better than a longer round, and a busy front thread holds replies by itself.
 
@@ -125,7 +125,7 @@ At 100,000 `chat` spends 42 µs where it spent 35 to 39, and still misses its ta
 At 66,000 writes/s the cores are 88 to 92% full. A write and its reads cost the front end 31 µs, the loop 31, the read pool 12, the log 3 and the engine about 4. Waiting longer would reach 72,000, at a p99 of 38 ms. Within 25 ms they must cost about 72 µs, which is an eighth less.
 The generator is not the limit: it takes 6 cores at that rate, and was at most 1 ms late. Its profile is flat, and was left alone.
 
-Not tried: nodes of over two cores, the lone write, and callers who each wait for their reply. Gathering is asked of every client, though one of `crowd`'s calls too seldom to gain by it.
+Not tried: nodes of over two cores, the lone write, and callers who each wait for their reply. Gathering is asked of every client, though those of `crowd` probably call too seldom to gain by it.
 
 ## Wrong guesses
 
