@@ -96,8 +96,13 @@ pub struct RightsArgs {
 impl RightsArgs {
     /// The role, and its prefixes.
     pub fn given(&self) -> Option<(Role, Vec<String>)> {
-        let everything = self.prefix.is_empty() && !self.no_data;
+        let everything = self.implies_all_partitions();
         Some((self.role?, if everything { vec![String::new()] } else { self.prefix.clone() }))
+    }
+
+    /// Whether there is a role, and nothing is said of what it covers.
+    pub fn implies_all_partitions(&self) -> bool {
+        self.role.is_some() && self.prefix.is_empty() && !self.no_data
     }
 }
 

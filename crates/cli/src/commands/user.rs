@@ -1,10 +1,10 @@
 //! `flotilla user`: the users that a secured cluster keeps.
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, bail};
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::user_change::Action;
 use flotilla_proto::v1::{self, NodeBehind, UserChange};
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::cert::{RightsArgs, parse_name};
 use crate::ClientOptions;
+use crate::exit::Failure;
 use crate::options::parse_path;
 use crate::terminal::escaped;
 
@@ -121,6 +122,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             client.print(&value, token.reveal()).map_err(lost)
         }
         Command::Set { user, no_max_rate, client } => {
+            if user.rights.implies_all_partitions() {
+                let advice = "--role needs --prefix or --no-data here. For every partition, give --prefix ''";
+                bail!(Failure::Usage(advice.into()));
+            }
             let (text, mut user) = (format!("{} is changed", user.name), v1::User::from(user));
             user.max_rate = user.max_rate.or(no_max_rate.then_some(0));
             client.print_done(&change(&client, [(Action::Set, user)], false).await?, text)
@@ -143,7 +148,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                     None => _ = file.revoked.insert(name),
                 }
             }
-            Ok(std::io::stdout().write_all(file.to_text().as_bytes())?)
+            let (mut out, text) = (std::io::stdout(), file.to_text());
+            let text = if out.is_terminal() { in_ascii(&text) } else { text };
+            Ok(out.write_all(text.as_bytes())?)
         }
         Command::Import { file, client } => {
             let AccessFile { revoked, users } = AccessFile::read(&file)?;
@@ -156,6 +163,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// TOML escapes only ASCII's control characters, and a terminal obeys others too.
+fn in_ascii(text: &str) -> String {
+    let shown = |c: char| if c.is_ascii() { c.into() } else { format!("\\U{:08X}", u32::from(c)) };
+    text.chars().map(shown).collect()
+}
+
 /// Returns what `--json` prints.
 async fn change(
     client: &ClientOptions,
@@ -164,6 +177,13 @@ async fn change(
 ) -> anyhow::Result<Value> {
     let to_wire =
         |(action, user): (Action, _)| UserChange { action: action.into(), user: Some(user) };
+    let changes = Vec::from_iter(changes);
+    // A name goes into the audit log, so a token in its place must not be sent.
+    if changes.iter().any(|(_, user)| user.name.contains("flt_") && user.name.len() > 32) {
+        let advice =
+            "that is a token, not a name. To take one away, see `flotilla user revoke --token-id`";
+        bail!(Failure::Usage(advice.into()));
+    }
     let changes = changes.into_iter().map(to_wire).collect();
     let reply = client.admin().change_users(changes, is_import).await?;
     Ok(json!({ "map_version": reply.map_version, "nodes_behind": warn_of(&reply.nodes_behind) }))

@@ -37,7 +37,8 @@ pub(crate) async fn change<L: LocalNode>(
     caller: Option<&Pass>,
 ) -> Result<v1::ChangeUsersReply, Status> {
     let file = security(node)?.file();
-    if request.encoded_len() > rules::MOST_BYTES {
+    // A full list must fit, and is longer in a request than in the map.
+    if request.encoded_len() > 2 * rules::MOST_BYTES {
         return Err(Status::invalid_argument("there are too many changes, or they are too long"));
     }
     let in_file = |change: &v1::UserChange| file.users.get_key_value(&change.user.as_ref()?.name);

@@ -224,3 +224,14 @@ async fn a_promoted_region_has_the_users_and_the_revocations() {
     eventually("the region is promoted", promote).await;
     assert_eq!([secured.says(1, &ann).await, secured.says(1, &bob).await], [REFUSED, Code::Ok]);
 }
+
+#[tokio::test]
+async fn a_slip_neither_widens_a_user_nor_puts_a_token_in_the_audit_log() {
+    let secured = Secured::start().await;
+    let run = async |line: &str| secured.cluster.run(line).await;
+    let token = run("user add ann --role write --prefix ann/").await.text();
+    run("user set ann --role read").await;
+    assert_eq!(secured.listed("ann").await["prefixes"], json!(["ann/"]));
+    run(&format!("user revoke {token}")).await;
+    assert!(!run("audit").await.text().contains(&token));
+}
