@@ -61,6 +61,31 @@ Only the peek had a switch. The others were built together, since a build took e
 
 The peek has a price: a client now sends a needless probe for a lost tail about once in a thousand calls.
 
+## On a machine of its own
+
+`90302149` ran in turn with `09a65b19`, three times each, on a 32-core AMD EPYC virtual machine with its disk, without LTO. The newer build also has all else that changed between them, such as how many threads a node runs.
+Two clusters ran at once, with 16 cores each, in steps of 8 s, with the newer build's generator. No call failed, and no answer was wrong.
+
+**No rate below held a p99 of 25 ms, so no target is shown to be met.** The host disturbed all six runs: their cores waited 79, 87 and 26 s in all for the older build, and 198, 83 and 10 s for the newer, where 1 to 5 s is usual.
+Only the third round's latencies say much. A cell has a figure for each round, and a dash where an earlier step had passed 100 ms.
+
+| Load, writes/s | Build | p99, ms | Front end, µs | Whole nodes, µs |
+|---|---|---|---|---|
+| Streams, 30,000 | Older | 111; 67; 27 | 82; 98; 99 | 134; 147; 149 |
+| Streams, 40,000 | Older | –; 123; 68 | –; 82; 84 | –; 136; 137 |
+| | Newer | 131; 69; 27 | 65; 69; 71 | 108; 113; 118 |
+| Streams, 50,000 | Newer | –; 122; 87 | –; 59; 60 | –; 107; 105 |
+| Streams, 60,000 | Newer | –; –; 134 | –; –; 50 | –; –; 94 |
+| Unary, 35,000 | Older | 216; 73; 49 | 74; 98; 98 | 145; 143; 143 |
+| | Newer | 117; 61; 29 | 80; 83; 83 | 125; 131; 133 |
+| Unary, 45,000 | Newer | –; 194; 78 | –; 71; 69 | –; 117; 116 |
+| To any node, 35,000 | Older | 80; 153; 81 | 104; 99; 106 | 161; 159; 163 |
+| | Newer | 53; 31; 36 | 84; 83; 85 | 146; 133; 140 |
+| Streams to nodes of eight cores, 100,000 | Newer, in the worst round | 155 | 66 | 118 |
+
+So the front end takes about a sixth less at an equal rate. In the quietest round, streams had the same p99 at 40,000 as the older build at 30,000, and unary calls were near 25 ms at 35,000.
+At the targets of 50,000 and 45,000 the nodes used 87% of their cores, and the median was 28 ms. A call costs more here than on the Xeon, 15 µs against 12 at 50,000, and it was not profiled here.
+
 ## What was not built
 
 | Option | Why not |
@@ -96,3 +121,8 @@ Such a node has a few calls in each round, and finds even its code cold, since f
 - **A unary call** costs 3 µs more than a stream's. Half of that is decoding and checking its headers, and the rest its permits and its mailbox.
 - **A forwarded call** costs about 10 µs more again, on two nodes, with the shared counters of its budgets as the largest item.
 - **The loops** take about 40 µs a write, of which handing calls in and replies out is 8.
+
+## How it is checked
+
+h2spec passes 137 of its 145 cases against a node, and skips four, as before. The `http2` and `requests` fuzzers ran for 150 s each. The wire's tests run on real sockets, and the one for closing failed when the peeked bytes were left in the socket.
+The planted bugs `terms-ignore-the-token` and `reply-reaches-a-later-connection` were each caught by their test.
