@@ -7,7 +7,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use flotilla_types::{Moment, WallTime};
+use flotilla_types::{Steady, WallTime};
 
 /// A smaller rise is not worth a write that all the workers share.
 const LEAST_RISE_MS: u64 = 50;
@@ -29,24 +29,24 @@ impl ProvenDate {
     }
 
     #[inline]
-    pub(crate) fn at(&self, steady: Moment) -> WallTime {
-        self.origin() + (steady - Moment(0))
+    pub(crate) fn at(&self, steady: Steady) -> WallTime {
+        self.origin() + (steady - Steady(0))
     }
 
     /// Some shard had confirmed `date` by `steady`.
     #[inline]
-    pub(crate) fn raise(&self, date: WallTime, steady: Moment) {
+    pub(crate) fn raise(&self, date: WallTime, steady: Steady) {
         if date.0 > self.at(steady).0 + LEAST_RISE_MS {
             self.origin.fetch_max(origin_of(date, steady), Relaxed);
         }
     }
 
     /// Like a shard's, it falls with the wall clock at once.
-    pub(crate) fn lower(&self, wall: WallTime, steady: Moment) {
+    pub(crate) fn lower(&self, wall: WallTime, steady: Steady) {
         self.origin.fetch_min(origin_of(wall, steady), Relaxed);
     }
 }
 
-fn origin_of(date: WallTime, steady: Moment) -> u64 {
+fn origin_of(date: WallTime, steady: Steady) -> u64 {
     date.0.saturating_sub(steady.0.div_ceil(1000))
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{Moment, NodeId, Now, ShardId, WallTime, limits};
+use flotilla_types::{Moment, NodeId, Now, ShardId, Steady, WallTime, limits};
 
 use crate::dice::secs;
 use crate::faults::Fault;
@@ -25,7 +25,7 @@ impl Sim {
     pub(crate) fn clocks(&self, node: NodeId, started: Moment) -> Now {
         Now {
             moment: Moment(self.now().0 - started.0),
-            steady: self.now(),
+            steady: Steady(self.now().0),
             wall: self.wall_clock(node),
         }
     }

@@ -42,7 +42,7 @@ pub use refusal::Limit;
 pub use share::{BadUserWeight, Share, UserWeight};
 pub use slice::Slice;
 pub use subscription::{Cursor, Event, Start, Subscription, Target};
-pub use time::{Moment, Now, ShardTime, WallTime, lifetime_ms};
+pub use time::{Awake, Moment, Now, ShardTime, Steady, Unpaused, WallTime, lifetime_ms};
 pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use users::{Role, TokenHash, User, Users};

@@ -1,4 +1,4 @@
-//! Time as a value, so that the core never reads a clock.
+//! Time as a value, so that the core never reads a clock. Each clock has a type, so that no two are compared.
 
 use std::ops::{Add, Sub};
 use std::time::{Duration, SystemTime};
@@ -7,12 +7,27 @@ use std::time::{Duration, SystemTime};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 
+/// Like a [`Moment`], but it never runs faster than real time, as that does while a clock is being slewed.
+/// Its origin is the same for every process since the machine booted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Steady(pub u64);
+
+/// The [`Steady`] clock, less every pause of the process, or of a worker, in which the node missed a heartbeat.
+/// A shard's own time is measured on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Unpaused(pub u64);
+
+/// Microseconds for which this node has been running, less every delay of its own. It times peers and disks, so that a
+/// node which was paused blames neither.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Awake(pub u64);
+
 /// Milliseconds since 1970. It may be wrong or step, so it dates request ids and records, and
 /// never expires data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WallTime(pub u64);
 
-/// Milliseconds that [steady](Now::steady) clocks have seen pass in one shard's life. It never goes back, and
+/// Milliseconds that [`Steady`] clocks have seen pass in one shard's life. It never goes back, and
 /// never runs faster than real time, so it is safe to expire data by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ShardTime(pub u64);
@@ -21,21 +36,23 @@ pub struct ShardTime(pub u64);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub moment: Moment,
-    /// Like `moment`, but it never runs faster than real time, as that does while a clock is being slewed.
-    /// Its origin is the same for every process since the machine booted.
-    pub steady: Moment,
+    pub steady: Steady,
     pub wall: WallTime,
 }
 
 impl Now {
     /// Of a machine whose clock is not being slewed.
     pub fn unslewed(moment: Moment, wall: WallTime) -> Now {
-        Now { moment, steady: moment, wall }
+        Now { moment, steady: Steady(moment.0), wall }
     }
 }
 
 impl Moment {
     pub const NEVER: Moment = Moment(u64::MAX);
+}
+
+impl Awake {
+    pub const NEVER: Awake = Awake(u64::MAX);
 }
 
 impl ShardTime {
@@ -86,5 +103,8 @@ macro_rules! arithmetic {
 }
 
 arithmetic!(Moment, as_micros, from_micros);
+arithmetic!(Steady, as_micros, from_micros);
+arithmetic!(Unpaused, as_micros, from_micros);
+arithmetic!(Awake, as_micros, from_micros);
 arithmetic!(ShardTime, as_millis, from_millis);
 arithmetic!(WallTime, as_millis, from_millis);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_shard::{Frozen, Slot};
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Moment, NodeId};
+use flotilla_types::{Awake, Moment, NodeId};
 
 use super::arrivals::{Arrivals, Staged};
 use super::budget::{Budget, Claim, Pace};
@@ -57,12 +57,11 @@ struct Sender {
     grant_is_news: bool,
     received_bytes: u64,
     want: Option<Want>,
-    /// On the awake clock.
-    wanted_at: Moment,
+    wanted_at: Awake,
     /// Credit outlives a want, so a snapshot can begin before we have heard that it is wanted.
     sent_since_heartbeat: bool,
     /// When it last had a want or sent something, or was not there to say so.
-    excused_at: Moment,
+    excused_at: Awake,
     /// Where the snapshot in each lane goes.
     lanes: [Option<Slot>; LANES],
     /// That of the frame that is being read.
@@ -114,7 +113,7 @@ impl Intake {
         }
     }
 
-    pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Moment) {
+    pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Awake) {
         if let Some(sender) = self.senders.get_mut(&peer) {
             sender.want = Some(want);
             sender.wanted_at = awake;
@@ -183,7 +182,7 @@ impl Intake {
         Ok(())
     }
 
-    pub fn on_heartbeat(&mut self, awake: Moment, heartbeat_interval: Duration, peers: &Peers) {
+    pub fn on_heartbeat(&mut self, awake: Awake, heartbeat_interval: Duration, peers: &Peers) {
         for (&peer, sender) in &mut self.senders {
             // A sender that was paused carries on where it stopped, so its snapshot must be kept.
             let is_sending = std::mem::take(&mut sender.sent_since_heartbeat);
@@ -386,7 +385,7 @@ mod tests {
         intake.begin_session(peer, 0);
         let mut budget = Budget::new(&Config::default());
         for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
-            intake.on_want(peer, Want { urgency, ..Want::default() }, now, now);
+            intake.on_want(peer, Want { urgency, ..Want::default() }, now, Awake(now.0));
             budget.adjust(Strain::Present, intake.claims(now));
             intake.set_pace(&budget, now, &Config::default());
             intake.grant(now, Some(Urgency::Spare), |_, _| {});
@@ -467,14 +466,14 @@ mod tests {
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 0);
         let mut peers = Peers::default();
-        peers.on_link_up(peer, Incarnation(2), Moment(0));
+        peers.on_link_up(peer, Incarnation(2), Awake(0));
         let heartbeat = LiveHeader { number: 1, hears_you: true, ..LiveHeader::default() };
-        peers.on_heartbeat(peer, &heartbeat, Moment(0), Moment(0));
+        peers.on_heartbeat(peer, &heartbeat, Moment(0), Awake(0));
 
         let mut first_frame = vec![0; 8];
         first_frame.push(1);
         assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
-        let later = Moment(0) + 2 * STAGING_LIFETIME;
+        let later = Awake(0) + 2 * STAGING_LIFETIME;
         intake.on_heartbeat(later, GRANT_INTERVAL, &peers);
         assert_eq!(intake.senders[&peer].excused_at, later);
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use flotilla_placement::MAX_SHARDS;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Moment, ShardId, WallTime};
+use flotilla_types::{Awake, ShardId, WallTime};
 
 use super::counter;
 use super::division::WorkerCount;
@@ -44,7 +44,7 @@ pub struct LiveHeader {
     /// Counts from 1 in each session, so that a dropped frame shows.
     pub number: u64,
     /// The awake clock in the last frame that the sender has read. It times the round trip.
-    pub echo: Moment,
+    pub echo: Awake,
     /// How much has been added to that, for the time that large frames took to come.
     pub excused: Duration,
     /// The sender has heard from the receiver lately. It exposes one-way partitions.
@@ -67,7 +67,7 @@ pub struct Heartbeat {
     pub health: Health,
     pub wall: WallTime,
     /// The sender's own monotonic clock, for the receiver to echo.
-    pub awake: Moment,
+    pub awake: Awake,
     pub capacity: Capacity,
     /// The mean time from proposal to reply, or zero if it has no writes.
     pub commit: Duration,
@@ -183,7 +183,7 @@ impl LiveHeader {
         let flags = input.varint()?;
         let [hears_you, resync, wants, grants, lacks_leaders] = unpack(flags);
         let (health, wall) = (Health::unpack(input.varint()?), WallTime(input.varint()?));
-        let mut moment = || input.varint().map(|millis| Moment(millis.saturating_mul(1000)));
+        let mut moment = || input.varint().map(|millis| Awake(millis.saturating_mul(1000)));
         let (awake, echo) = (moment()?, moment()?);
         let heartbeat = Heartbeat {
             health,
@@ -304,14 +304,14 @@ mod tests {
         let urgency = Urgency::AtRisk;
         let header = LiveHeader {
             number: 300,
-            echo: Moment(2000),
+            echo: Awake(2000),
             excused: Duration::ZERO,
             hears_you: true,
             resync: false,
             heartbeat: Heartbeat {
                 health,
                 wall: WallTime(1 << 40),
-                awake: Moment(3000),
+                awake: Awake(3000),
                 capacity: Capacity::FULL,
                 commit: Duration::from_micros(14),
                 wait: Duration::from_millis(15),

@@ -5,8 +5,8 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
 use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    Answer, BatchNo, ClusterId, Epoch, Incarnation, LogRange, MaxAgeRule, Moment, Mutation, NodeId,
-    Now, Query, RequestId, ShardId, WallTime, Write,
+    Answer, Awake, BatchNo, ClusterId, Epoch, Incarnation, LogRange, MaxAgeRule, Moment, Mutation,
+    NodeId, Now, Query, RequestId, ShardId, Steady, Unpaused, WallTime, Write,
 };
 
 use super::replication::fast_path::Sent;
@@ -165,12 +165,12 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
     let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
     let ping = Message { from, to, term: Term(2), body };
     follower.handle(Event::Message(ping, Channel::Live), env, out);
-    peers.on_heartbeat(far, &heartbeat, Moment(0), Moment(0));
-    peers.on_link_up(other, Incarnation(0), Moment(0));
+    peers.on_heartbeat(far, &heartbeat, Moment(0), Awake(0));
+    peers.on_link_up(other, Incarnation(0), Awake(0));
 
-    let later = Moment(0) + config.suspect_after;
+    let later = Awake(0) + config.suspect_after;
     let leader_once_heard = |node| {
-        peers.on_heartbeat(node, &heartbeat, later, later);
+        peers.on_heartbeat(node, &heartbeat, Moment(later.0), later);
         peers.suspect(later, config.suspect_after, &[far, other]);
         assert!(peers.up(far).is_some());
         follower.advance(&Env { peers: &peers, ..host.supervisor.env() }, out);
@@ -181,34 +181,38 @@ fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
 
 #[test]
 fn a_new_link_keeps_the_silences_of_the_last_and_adds_the_time_between_them() {
-    let (peer, config, at) = (NodeId(2), Config::default(), |ms: u64| Moment(1000 * ms));
+    let (peer, config, at) = (NodeId(2), Config::default(), |ms: u64| Awake(1000 * ms));
+    let unpaused = |ms: u64| Unpaused(1000 * ms);
     let mut peers = Peers::default();
     peers.on_link_up(peer, Incarnation(0), at(0));
     for ms in [0, 400] {
-        peers.end_silence(peer, at(ms), at(ms), &config);
+        peers.end_silence(peer, at(ms), unpaused(ms), &config);
         peers.on_heartbeat(
             peer,
             &LiveHeader { hears_you: true, ..Default::default() },
-            at(ms),
+            Moment(1000 * ms),
             at(ms),
         );
     }
     peers.on_link_down(peer);
-    peers.end_silence(peer, at(900), at(900), &config);
+    peers.end_silence(peer, at(900), unpaused(900), &config);
     peers.on_link_up(peer, Incarnation(0), at(900));
-    assert_eq!(Vec::from_iter(peers.silences(peer, at(0))), [at(400)..at(900), at(0)..at(400)]);
+    assert_eq!(
+        Vec::from_iter(peers.silences(peer, unpaused(0))),
+        [unpaused(400)..unpaused(900), unpaused(0)..unpaused(400)]
+    );
 }
 
 fn distant(far: NodeId) -> Peers {
     let mut peers = Peers::default();
-    peers.on_link_up(far, Incarnation(0), Moment(0));
+    peers.on_link_up(far, Incarnation(0), Awake(0));
     peers.on_heartbeat(
         far,
         &LiveHeader { hears_you: true, ..Default::default() },
         Moment(0),
-        Moment(0),
+        Awake(0),
     );
-    peers.judge_progress(Moment(0) + Config::default().suspect_after, &Config::default());
+    peers.judge_progress(Awake(0) + Config::default().suspect_after, &Config::default());
     peers
 }
 
@@ -316,7 +320,7 @@ fn map_with_long_ages() -> ClusterMap {
 fn env_at<'a>(seconds: u64, host: &'a Host, map: &'a ClusterMap) -> Env<'a> {
     let now = Moment(0) + Duration::from_secs(seconds);
     let mut env = Env { map: Some(map), ..host.supervisor.env() };
-    (env.facts.now, env.facts.unpaused, env.facts.even_share) = (now, now, 40_000.0);
+    (env.facts.now, env.facts.unpaused, env.facts.even_share) = (now, Unpaused(now.0), 40_000.0);
     env
 }
 
@@ -356,7 +360,7 @@ fn a_shards_time_does_not_gain_while_the_clock_is_slewed_forward() {
     let mut leader = leader_of(three_voters(), &host.supervisor.env());
     leader.uncounted.resume(&host.supervisor.env());
     for real_ms in (0..=48_000).step_by(120) {
-        let (steady, slewed_ms) = (Moment(1000 * real_ms), real_ms + real_ms / 12);
+        let (steady, slewed_ms) = (Steady(1000 * real_ms), real_ms + real_ms / 12);
         let now = Now { moment: Moment(1000 * slewed_ms), steady, wall: WallTime(slewed_ms) };
         host.handle(now, Input::LinkDown { peer: NodeId(4) });
     }

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use flotilla_shard::Command;
-use flotilla_types::{Moment, NodeId};
+use flotilla_types::{NodeId, Unpaused};
 
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::replica::group::Group;
@@ -27,7 +27,7 @@ pub struct Uncounted {
     /// less a millisecond. It is negative if they have counted too much.
     micros: i64,
     /// While the measure stands still, this is when it stopped.
-    as_of: Moment,
+    as_of: Unpaused,
     /// The leader's node, unless the measure stands still.
     runs_under: Option<NodeId>,
     /// Whatever outage there was at `as_of` has been left out up to then.
@@ -43,7 +43,7 @@ pub struct Uncounted {
 impl Uncounted {
     pub const UNSTARTED: Uncounted = Uncounted {
         micros: 0,
-        as_of: Moment(0),
+        as_of: Unpaused(0),
         runs_under: None,
         was_down: true,
         awaits_disk: false,
@@ -178,7 +178,7 @@ impl Uncounted {
 
     /// For how long before `until` there was no majority, in outages that it has yet to leave out.
     #[cold]
-    fn brief_outages(&self, until: Moment, group: Group, env: &Env) -> Duration {
+    fn brief_outages(&self, until: Unpaused, group: Group, env: &Env) -> Duration {
         let mut silences = Vec::new();
         for node in group.membership.voters().map(|voter| voter.id.node) {
             silences.extend(env.peers.silences(node, self.as_of).map(|span| (node, span)));
@@ -195,7 +195,7 @@ impl Uncounted {
         let edges = silences.iter().flat_map(|(_, span)| [span.start, span.end]);
         let mut edges = Vec::from_iter(edges.map(|edge| edge.max(from).min(until)));
         edges.sort_unstable();
-        let was_heard = |voter: &Member, at: Moment| {
+        let was_heard = |voter: &Member, at: Unpaused| {
             !silences.iter().any(|(node, span)| *node == voter.id.node && span.contains(&at))
         };
         let spans = edges.windows(2).filter(|it| it[0] < it[1]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::Moment;
+use flotilla_types::{Awake, Moment};
 
 use super::Supervisor;
 use super::balance::{BUSY_LOAD, Capacity, Controller, Neighbours, Reason, Signs};
@@ -26,15 +26,15 @@ pub struct CapacityMeter {
     pub links_stalled: bool,
     stall: Option<Reason>,
     pressed_for: Duration,
-    /// Since when the node has refused every write, on the awake clock.
-    backlogged_since: Option<Moment>,
+    /// Since when the node has refused every write.
+    backlogged_since: Option<Awake>,
     /// For how long it has refused them of late. A break takes off three times its own length.
     refused_for: Duration,
     /// The writes of each heartbeat of this step, and their commit times summed.
     heartbeats: Vec<(u64, u64)>,
     sampled: Counters,
     /// On the real clock, and on the awake one.
-    stepped_at: (Moment, Moment),
+    stepped_at: (Moment, Awake),
 }
 
 impl CapacityMeter {
@@ -45,7 +45,7 @@ impl CapacityMeter {
 
 impl Supervisor {
     /// Call in every turn, once the node's health is known.
-    pub(super) fn note_trouble(&mut self, awake: Moment) {
+    pub(super) fn note_trouble(&mut self, awake: Awake) {
         let (health, limit) = (self.vitals.health, self.config.disk_stall_after);
         let is_backlogged = self.is_backlogged();
         let have_others_room = self.vitals.majority_pressure < THROTTLED;
@@ -69,7 +69,7 @@ impl Supervisor {
     }
 
     /// Call at every heartbeat.
-    pub(super) fn measure_capacity(&mut self, counters: Counters, awake: Moment) {
+    pub(super) fn measure_capacity(&mut self, counters: Counters, awake: Awake) {
         let lag = self.peers.judge_progress(awake, &self.config);
         let wait = lag.max(self.disk_wait(awake));
         let health = self.vitals.health;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use flotilla_types::{BatchNo, Moment, NodeId, ShardId};
+use flotilla_types::{Awake, BatchNo, Moment, NodeId, ShardId};
 
 use super::errands::Errand;
 use super::review::ReviewPace;
@@ -27,8 +27,8 @@ pub struct Desk {
     /// The peers whose sessions have begun since then, and those whose sessions have ended.
     pub new_sessions: Vec<NodeId>,
     pub ended_sessions: Vec<NodeId>,
-    /// The first heartbeat since its last turn ended, on the awake clock.
-    pub called_at: Option<Moment>,
+    /// The first heartbeat since its last turn ended.
+    pub called_at: Option<Awake>,
     /// How many it has begun.
     pub turns: u64,
     pub is_in_turn: bool,
@@ -150,7 +150,7 @@ impl Desks {
     }
 
     /// For how long the slowest worker has owed a turn.
-    pub fn longest_stall(&self, awake: Moment) -> Duration {
+    pub fn longest_stall(&self, awake: Awake) -> Duration {
         self.iter().filter_map(|desk| desk.called_at).min().map_or(Duration::ZERO, |at| awake - at)
     }
 }

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use flotilla_types::{Moment, NodeId, ShardId};
+use flotilla_types::{Awake, NodeId, ShardId};
 
 use super::Supervisor;
 use super::health::Health;
@@ -18,7 +18,7 @@ const ROUTINE_TICKS_PER_S: u64 = 1000;
 const MAX_SCRUBS_PER_HEARTBEAT: usize = 4;
 
 impl Supervisor {
-    pub(super) fn heartbeat(&mut self, awake: Moment) {
+    pub(super) fn heartbeat(&mut self, awake: Awake) {
         let now = self.vitals.now.moment;
         self.next_heartbeat_at = now + self.config.heartbeat_interval;
         self.owes_heartbeat = true;

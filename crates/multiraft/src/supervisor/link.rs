@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{BatchNo, Moment};
+use flotilla_types::{Awake, BatchNo, Moment};
 
 use crate::MAX_FRAME_BYTES;
 use crate::format::frame::{Grant, Heartbeat, LiveHeader, Settled, Want};
@@ -38,7 +38,7 @@ pub struct Link {
     /// What the last frame said. A change is news, and goes at once.
     told: Option<(bool, Health)>,
     received: u64,
-    echo: Moment,
+    echo: Awake,
     ask_resync: bool,
     owe_resync: bool,
     next_resync_at: Moment,

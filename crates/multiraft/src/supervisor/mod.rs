@@ -42,7 +42,7 @@ use std::sync::Arc;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Damage, View};
-use flotilla_types::{AwaitedPeer, Moment, NodeId, Now, WallTime};
+use flotilla_types::{AwaitedPeer, Awake, Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
 use self::balance::TransferBudget;
@@ -201,7 +201,7 @@ impl Supervisor {
     }
 
     /// Returns the moment, and the same on the awake clock. Another thread may have read a later one.
-    fn read_clocks(&mut self, mut now: Now) -> (Moment, Moment) {
+    fn read_clocks(&mut self, mut now: Now) -> (Moment, Awake) {
         now.moment = now.moment.max(self.vitals.now.moment);
         now.steady = now.steady.max(self.vitals.now.steady);
         let before = std::mem::replace(&mut self.vitals.now, now);

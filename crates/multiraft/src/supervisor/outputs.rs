@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{BatchNo, Moment, NodeId};
+use flotilla_types::{Awake, BatchNo, NodeId};
 
 use super::Supervisor;
 use super::desk::Desk;
@@ -199,7 +199,7 @@ impl Supervisor {
     /// A hung disk shows as a sync that does not end. A node that only reads, or refuses writes
     /// until a checkpoint ends, would never find out, so it syncs an empty batch now and then.
     /// So does an idle one that knows of maximum ages, since records must not age while their shard is down.
-    fn should_test_disk(&mut self, workers: &[&mut Worker], awake: Moment) -> bool {
+    fn should_test_disk(&mut self, workers: &[&mut Worker], awake: Awake) -> bool {
         let reads = workers.iter().any(|it| it.has_looked_up);
         let patience = if reads || self.is_backlogged() {
             Some(self.config.disk_stall_after / 2)

@@ -15,7 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::{Incarnation, Moment, NodeId, WallTime};
+use flotilla_types::{Awake, Incarnation, Moment, NodeId, Unpaused, WallTime};
 
 use crate::api::report::PeerReport;
 use crate::format::frame::{Heartbeat, LiveHeader};
@@ -60,7 +60,7 @@ pub struct Peers {
     /// As of the turn's beginning, some peer has missed a heartbeat, or has only just been given up on.
     is_any_overdue: bool,
     /// When the last of all peers' `silences` ended.
-    silence_ended: Moment,
+    silence_ended: Unpaused,
     /// The nodes of the standby region, sorted, unless this is one. Nothing waits for them, so they do not count
     /// when a node compares itself with its neighbours, or asks whether one is missing.
     far: Arc<[NodeId]>,
@@ -69,15 +69,15 @@ pub struct Peers {
 #[derive(Clone, Debug)]
 pub struct Peer {
     pub incarnation: Incarnation,
-    /// On the awake clock. The same process has been at the other end since.
-    pub linked_at: Moment,
+    /// The same process has been at the other end since.
+    pub linked_at: Awake,
     pub heartbeat: Heartbeat,
     /// When that came.
     heartbeat_at: Moment,
     /// It was sent no sooner than this, since it echoes a frame of ours from then or later.
     heartbeat_after: Moment,
     /// One moment, by the monotonic clock and the awake clock, that no echo has passed yet.
-    unechoed: (Moment, Moment),
+    unechoed: (Moment, Awake),
     pub up_since: Option<Moment>,
     pub progress: Progress,
     is_quiet: bool,
@@ -85,17 +85,17 @@ pub struct Peer {
     pub lag: Duration,
     /// While it is stalled, its delay when replicas last had to look at it.
     reviewed_delay: Duration,
-    /// When it was last not prompt, or thought to have a narrow link, on the awake clock.
-    pub slow_at: Moment,
-    /// When we sent the last frame that it is known to have read. Both are on the awake clock.
-    echoed: Moment,
+    /// When it was last not prompt, or thought to have a narrow link.
+    pub slow_at: Awake,
+    /// When we sent the last frame that it is known to have read.
+    echoed: Awake,
     /// How much of that is only its excuse for our large frames.
     echo_excused: Duration,
-    heard_at: Moment,
+    heard_at: Awake,
     /// Between its last several frames.
     usual_gap: Duration,
     /// The same, or when an excused part of a frame came.
-    alive_at: Moment,
+    alive_at: Awake,
     /// The lag as of then, with nothing excused. A lost packet, or a window that has yet to open, stops
     /// a link for a round trip or two.
     lag_when_heard: Duration,
@@ -107,8 +107,8 @@ pub struct Peer {
     hears_us: bool,
     /// It was silent, or we were, and until then its frames may be old ones.
     backlog_until: Moment,
-    /// When it missed heartbeats or was down, over this link and earlier ones. On the unpaused clock.
-    silences: Arc<VecDeque<Range<Moment>>>,
+    /// When it missed heartbeats or was down, over this link and earlier ones.
+    silences: Arc<VecDeque<Range<Unpaused>>>,
     silences_ever: usize,
     /// Its link broke while it was prompt, so it was within reach until it was last heard.
     broke_off: bool,
@@ -121,7 +121,7 @@ impl Peer {
         (self.lateness() * 3 / 2).max(self.heartbeat.wait / 2)
     }
 
-    fn absence(&self, awake: Moment, config: &Config) -> Duration {
+    fn absence(&self, awake: Awake, config: &Config) -> Duration {
         let is_overdue = self.alive_at + OVERDUE_HEARTBEATS * config.heartbeat_interval < awake;
         match self.up_since {
             Some(_) if is_overdue => awake - self.alive_at,
@@ -148,14 +148,14 @@ impl Peer {
 #[derive(Clone, Debug, Default)]
 struct LargeFrames {
     /// When a part of one last came, or any whole frame.
-    seen_at: Moment,
+    seen_at: Awake,
     /// How much of the present round trip they account for.
     took: Duration,
     excused: Duration,
     /// When they last took longer than the short limit.
-    slow_at: Option<Moment>,
+    slow_at: Option<Awake>,
     /// When those frames began, and whether earlier ones had been as slow not long before.
-    began_at: Moment,
+    began_at: Awake,
     is_slow_again: bool,
     /// How much has come of the one that is not yet whole.
     received_bytes: usize,
@@ -165,7 +165,7 @@ struct LargeFrames {
 
 impl LargeFrames {
     /// Call before `seen_at` moves on.
-    fn measure(&mut self, received_bytes: usize, awake: Moment) {
+    fn measure(&mut self, received_bytes: usize, awake: Awake) {
         let before = std::mem::replace(&mut self.received_bytes, received_bytes);
         let (bytes, time) = &mut self.recent;
         if *time > RATE_TIME {
@@ -175,7 +175,7 @@ impl LargeFrames {
         *time += (awake - self.seen_at).min(RATE_TIME);
     }
 
-    fn were_slow_since(&self, since: Moment) -> bool {
+    fn were_slow_since(&self, since: Awake) -> bool {
         self.slow_at.is_some_and(|at| since <= at)
     }
 
@@ -206,7 +206,7 @@ impl Peers {
     }
 
     /// Of its latest link. A silence does not change it, since the same process is at the other end.
-    pub fn linked_at(&self, node: NodeId) -> Option<Moment> {
+    pub fn linked_at(&self, node: NodeId) -> Option<Awake> {
         self.peers.get(&node).map(|peer| peer.linked_at)
     }
 
@@ -252,7 +252,7 @@ impl Peers {
         self.up(node).is_some_and(|peer| !(peer.is_quiet && peer.is_busy()))
     }
 
-    pub fn silence(&self, node: NodeId, awake: Moment) -> Duration {
+    pub fn silence(&self, node: NodeId, awake: Awake) -> Duration {
         self.up(node).map_or(Duration::ZERO, |peer| awake - peer.alive_at)
     }
 
@@ -261,12 +261,12 @@ impl Peers {
     }
 
     /// For how long it may have been out of reach, even if it still counts as up. Zero unless it has missed a heartbeat.
-    pub fn absence(&self, node: NodeId, awake: Moment, config: &Config) -> Duration {
+    pub fn absence(&self, node: NodeId, awake: Awake, config: &Config) -> Duration {
         self.peers.get(&node).map_or(Duration::MAX, |peer| peer.absence(awake, config))
     }
 
     /// Call before a new link to `node`, or a heartbeat that leaves it up, is taken in.
-    pub fn end_silence(&mut self, node: NodeId, awake: Moment, unpaused: Moment, config: &Config) {
+    pub fn end_silence(&mut self, node: NodeId, awake: Awake, unpaused: Unpaused, config: &Config) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         let silence = peer.absence(awake, config);
         if !silence.is_zero() {
@@ -282,18 +282,18 @@ impl Peers {
     }
 
     #[inline]
-    pub fn has_any_silence_ended_since(&self, since: Moment) -> bool {
+    pub fn has_any_silence_ended_since(&self, since: Unpaused) -> bool {
         self.silence_ended > since
     }
 
     /// Those of `node` that have ended since then, on the unpaused clock.
-    pub fn silences(&self, node: NodeId, since: Moment) -> impl Iterator<Item = Range<Moment>> {
+    pub fn silences(&self, node: NodeId, since: Unpaused) -> impl Iterator<Item = Range<Unpaused>> {
         let silences = self.peers.get(&node).into_iter().flat_map(|it| it.silences.iter().rev());
         silences.take_while(move |it| it.end > since).cloned()
     }
 
     /// Call as each turn begins.
-    pub fn note_overdue(&mut self, awake: Moment, config: &Config) {
+    pub fn note_overdue(&mut self, awake: Awake, config: &Config) {
         self.is_any_overdue = self.peers.values().any(|peer| {
             let absence = peer.absence(awake, config);
             !absence.is_zero() && (peer.up_since.is_some() || absence < 2 * config.suspect_after)
@@ -323,7 +323,7 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.backlog_until = now + BACKLOG_TIME);
     }
 
-    pub fn on_link_up(&mut self, node: NodeId, incarnation: Incarnation, awake: Moment) {
+    pub fn on_link_up(&mut self, node: NodeId, incarnation: Incarnation, awake: Awake) {
         let heartbeat = Heartbeat::default();
         let earlier = self.peers.get(&node).map(|it| (it.silences.clone(), it.silences_ever));
         let (silences, silences_ever) = earlier.unwrap_or_default();
@@ -333,13 +333,14 @@ impl Peers {
             linked_at: awake,
             heartbeat_at: Moment::NEVER,
             heartbeat_after: Moment(0),
-            unechoed: (awake, awake),
+            // The awake clock began with the monotonic one and only loses, so this errs toward an earlier time.
+            unechoed: (Moment(awake.0), awake),
             up_since: None,
             progress: Progress::Prompt,
             is_quiet: false,
             lag: Duration::ZERO,
             reviewed_delay: Duration::ZERO,
-            slow_at: Moment(0),
+            slow_at: Awake(0),
             echoed: awake,
             echo_excused: Duration::ZERO,
             heard_at: awake,
@@ -376,7 +377,7 @@ impl Peers {
         node: NodeId,
         header: &LiveHeader,
         now: Moment,
-        awake: Moment,
+        awake: Awake,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         if !peer.heard && header.number > 1 {
@@ -411,14 +412,14 @@ impl Peers {
     }
 
     /// A large frame from `node` is whole. Its end shows whether the link is still narrow.
-    pub fn on_large_frame(&mut self, node: NodeId, bytes: usize, awake: Moment) {
+    pub fn on_large_frame(&mut self, node: NodeId, bytes: usize, awake: Awake) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.large_frames.measure(bytes, awake);
         }
     }
 
     /// So many `bytes` of a large frame have now come from `node`.
-    pub fn on_receiving(&mut self, node: NodeId, bytes: usize, awake: Moment, config: &Config) {
+    pub fn on_receiving(&mut self, node: NodeId, bytes: usize, awake: Awake, config: &Config) {
         let Some(Peer { large_frames: large, .. }) = self.peers.get_mut(&node) else { return };
         large.measure(bytes, awake);
         let took = large.took + (awake - large.seen_at).min(config.suspect_after);
@@ -430,7 +431,7 @@ impl Peers {
     }
 
     /// A piece has come from `node`, where some append has `waited` so long for this link.
-    pub fn on_piece(&mut self, node: NodeId, waited: Duration, awake: Moment, config: &Config) {
+    pub fn on_piece(&mut self, node: NodeId, waited: Duration, awake: Awake, config: &Config) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         let before = std::mem::replace(&mut peer.pieces_waited, waited);
         if let Some(peer) = self.excuse(node, before.min(waited), waited, awake, config) {
@@ -445,7 +446,7 @@ impl Peers {
     }
 
     /// Our own appends wait for the link to `node`, so a transfer to it would too.
-    pub fn note_narrow(&mut self, node: NodeId, awake: Moment) {
+    pub fn note_narrow(&mut self, node: NodeId, awake: Awake) {
         self.peers.entry(node).and_modify(|peer| peer.slow_at = awake);
     }
 
@@ -455,7 +456,7 @@ impl Peers {
         node: NodeId,
         before: Duration,
         took: Duration,
-        awake: Moment,
+        awake: Awake,
         config: &Config,
     ) -> Option<&mut Peer> {
         let large = &mut self.peers.get_mut(&node)?.large_frames;
@@ -490,7 +491,7 @@ impl Peers {
     /// Once one of the `neighbours` is down, a distant one may be needed, and is allowed longer gaps.
     pub fn suspect(
         &mut self,
-        awake: Moment,
+        awake: Awake,
         suspect_after: Duration,
         neighbours: &[NodeId],
     ) -> Duration {
@@ -516,7 +517,7 @@ impl Peers {
 
     /// Call at every heartbeat. Returns the lag of the median link, and of two the quicker, which is all
     /// that a leader needs. One slow link is the peer's trouble, and many are this node's.
-    pub fn judge_progress(&mut self, awake: Moment, config: &Config) -> Duration {
+    pub fn judge_progress(&mut self, awake: Awake, config: &Config) -> Duration {
         let (mut lags, idle_echo) = (Vec::new(), IDLE_ECHO_HEARTBEATS * config.heartbeat_interval);
         let is_clear = |it: &Peer| {
             it.up_since.is_some()
@@ -580,7 +581,7 @@ impl Peers {
 
     /// How far `wall` is ahead of the median clock, give or take a heartbeat. Of two in the middle, the
     /// further counts.
-    pub fn clock_skew_ms(&self, wall: WallTime, awake: Moment) -> i64 {
+    pub fn clock_skew_ms(&self, wall: WallTime, awake: Awake) -> i64 {
         let up = self.peers.values().filter(|peer| peer.up_since.is_some());
         let clocks = up.map(|peer| peer.heartbeat.wall + (awake - peer.heard_at)).chain([wall]);
         let mut leads: Vec<_> = clocks.map(|clock| wall.0.wrapping_sub(clock.0) as i64).collect();
@@ -597,7 +598,7 @@ impl Peers {
         std::mem::take(&mut self.changed)
     }
 
-    pub fn report(&self, awake: Moment) -> Vec<PeerReport> {
+    pub fn report(&self, awake: Awake) -> Vec<PeerReport> {
         let report = |(&node, peer): (&NodeId, &Peer)| PeerReport {
             node,
             up: peer.up_since.is_some(),

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_types::{Awake, BatchNo, ShardId};
 
 use crate::replica::raft::numbers::LogIndex;
 use crate::{Kept, Release};
@@ -29,7 +29,7 @@ pub struct Retention {
     saving: Lenders,
     saved: Lenders,
     /// Where a checkpoint began, and when it ended. All has been well since.
-    candidate: Option<(BatchNo, Moment)>,
+    candidate: Option<(BatchNo, Awake)>,
 }
 
 impl Retention {
@@ -79,7 +79,7 @@ impl Retention {
     }
 
     /// `patience` is the longest that a neighbour can be behind without showing it.
-    pub fn on_checkpoint(&mut self, began: BatchNo, awake: Moment, patience: Duration) {
+    pub fn on_checkpoint(&mut self, began: BatchNo, awake: Awake, patience: Duration) {
         self.needed = began;
         self.saved = self.saving.clone();
         if !self.lenders.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flotilla_types::{BatchNo, Moment};
+use flotilla_types::{Awake, BatchNo};
 
 /// The batches issued to the shared log and not yet durable.
 pub struct Syncs {
@@ -16,9 +16,9 @@ pub struct Syncs {
     pub usual_wait: Duration,
     pub last_wait: Duration,
     /// When each was issued, and its size.
-    unsynced: VecDeque<(Moment, usize)>,
+    unsynced: VecDeque<(Awake, usize)>,
     /// When a node that relies on its disk must have synced something.
-    test_at: Moment,
+    test_at: Awake,
 }
 
 impl Syncs {
@@ -31,20 +31,20 @@ impl Syncs {
             usual_wait: Duration::ZERO,
             last_wait: Duration::ZERO,
             unsynced: VecDeque::new(),
-            test_at: Moment::NEVER,
+            test_at: Awake::NEVER,
         }
     }
 
-    pub fn issue(&mut self, awake: Moment, bytes: usize) -> BatchNo {
+    pub fn issue(&mut self, awake: Awake, bytes: usize) -> BatchNo {
         self.issued = self.issued.next();
         self.unsynced.push_back((awake, bytes));
         self.unsynced_bytes += bytes;
-        self.test_at = Moment::NEVER;
+        self.test_at = Awake::NEVER;
         self.issued
     }
 
     /// `patience` is for how long what the node does now may rely on an untested disk.
-    pub fn is_test_due(&mut self, awake: Moment, patience: Option<Duration>) -> bool {
+    pub fn is_test_due(&mut self, awake: Awake, patience: Option<Duration>) -> bool {
         if let Some(patience) = patience.filter(|_| self.unsynced.is_empty()) {
             self.test_at = self.test_at.min(awake + patience);
         }
@@ -52,7 +52,7 @@ impl Syncs {
     }
 
     /// Returns how many batches shared the sync, and their bytes.
-    pub fn on_synced(&mut self, through: BatchNo, awake: Moment) -> (usize, usize) {
+    pub fn on_synced(&mut self, through: BatchNo, awake: Awake) -> (usize, usize) {
         assert!(through <= self.issued, "batch {through} was synced before it was issued");
         let wait = self.longest_wait(awake);
         self.usual_wait = wait.min(std::mem::replace(&mut self.last_wait, wait));
@@ -63,7 +63,7 @@ impl Syncs {
         (batches, bytes)
     }
 
-    pub fn longest_wait(&self, awake: Moment) -> Duration {
+    pub fn longest_wait(&self, awake: Awake) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |&(since, _)| awake - since)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_placement::NodeState;
 use flotilla_shard::Debt;
-use flotilla_types::{BatchNo, Moment, Now};
+use flotilla_types::{Awake, BatchNo, Moment, Now, Unpaused};
 
 use super::Supervisor;
 use super::capacity::CapacityMeter;
@@ -42,10 +42,9 @@ pub struct Vitals {
     pub routine_tick: Duration,
     pub meter: CapacityMeter,
     pub fetches: Fetches,
-    /// All three on the awake clock.
-    pub reads_held_up_at: Moment,
-    pub reads_ail_until: Moment,
-    pub syncs_ail_until: Moment,
+    pub reads_held_up_at: Awake,
+    pub reads_ail_until: Awake,
+    pub syncs_ail_until: Awake,
     pub storage: Storage,
     /// The catch-up that has arrived since that was measured.
     pub unmeasured_bytes: u64,
@@ -61,11 +60,11 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    pub fn unpaused(&self) -> Moment {
-        self.now.steady - self.paused_for
+    pub fn unpaused(&self) -> Unpaused {
+        Unpaused((self.now.steady - self.paused_for).0)
     }
 
-    pub fn note_hold_up(&mut self, awake: Moment) {
+    pub fn note_hold_up(&mut self, awake: Awake) {
         (self.reads_held_up_at, self.reads_ail_until) = (awake, awake + AILING_TIME);
     }
 
@@ -90,9 +89,9 @@ impl Vitals {
             routine_tick: Duration::from_secs(1),
             meter: CapacityMeter::default(),
             fetches: Fetches::default(),
-            reads_held_up_at: Moment(0),
-            reads_ail_until: Moment(0),
-            syncs_ail_until: Moment(0),
+            reads_held_up_at: Awake(0),
+            reads_ail_until: Awake(0),
+            syncs_ail_until: Awake(0),
             storage: Storage {
                 damage_count: 0,
                 free_bytes: u64::MAX,
@@ -118,7 +117,7 @@ impl Vitals {
 
 impl Supervisor {
     /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
-    pub(super) fn take_stock(&mut self, awake: Moment) {
+    pub(super) fn take_stock(&mut self, awake: Awake) {
         let total = |gauge: fn(&Counters) -> u64| self.desks.total(gauge);
         let buffered_bytes = total(|it| it.buffered_bytes);
         let cached_bytes = total(|it| it.cached_bytes);
@@ -162,7 +161,7 @@ impl Supervisor {
     }
 
     /// Once a node ails, a lesser wait shows that it still does.
-    fn note_ailments(&mut self, awake: Moment) {
+    fn note_ailments(&mut self, awake: Awake) {
         let (read, sync) = (self.vitals.fetches.stuck_for(awake), self.syncs.longest_wait(awake));
         let (was, limit) = (self.vitals.health, self.config.disk_stall_after);
         let is_recent = was.reads_ail && awake < self.vitals.reads_held_up_at + RELAPSE_TIME;
@@ -182,7 +181,7 @@ impl Supervisor {
             || self.refill.is_retiring()
     }
 
-    fn assess_health(&self, awake: Moment) -> Health {
+    fn assess_health(&self, awake: Awake) -> Health {
         let (config, was) = (&self.config, self.vitals.health);
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
@@ -256,7 +255,7 @@ impl Supervisor {
         self.checkpointer.replay_bytes() as u64 >= full_bytes
     }
 
-    pub(super) fn disk_wait(&self, awake: Moment) -> Duration {
+    pub(super) fn disk_wait(&self, awake: Awake) -> Duration {
         self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake))
     }
 
@@ -272,23 +271,23 @@ impl Supervisor {
 /// wake up to accuse its neighbours, or its disk, of the time that it lost itself.
 pub struct AwakeClock {
     last_seen: Moment,
-    now: Moment,
+    now: Awake,
     longest_step: Duration,
 }
 
 impl AwakeClock {
     /// The host takes a turn at least every `heartbeat_interval`.
     pub fn new(now: Moment, heartbeat_interval: Duration) -> AwakeClock {
-        AwakeClock { last_seen: now, now, longest_step: heartbeat_interval * 3 / 2 }
+        AwakeClock { last_seen: now, now: Awake(now.0), longest_step: heartbeat_interval * 3 / 2 }
     }
 
-    pub fn advance(&mut self, to: Moment) -> Moment {
+    pub fn advance(&mut self, to: Moment) -> Awake {
         self.now = self.now + (to - self.last_seen).min(self.longest_step);
         self.last_seen = self.last_seen.max(to);
         self.now
     }
 
-    pub fn now(&self) -> Moment {
+    pub fn now(&self) -> Awake {
         self.now
     }
 }
@@ -297,26 +296,26 @@ impl AwakeClock {
 #[derive(Default)]
 pub struct Fetches {
     open: usize,
-    progress_at: Moment,
+    progress_at: Awake,
     /// Some replica had a long backlog when it last read, and may have until then.
-    pub backlog_until: Moment,
+    pub backlog_until: Awake,
 }
 
 impl Fetches {
-    pub fn begin(&mut self, count: usize, awake: Moment) {
+    pub fn begin(&mut self, count: usize, awake: Awake) {
         if self.open == 0 {
             self.progress_at = awake;
         }
         self.open += count;
     }
 
-    pub fn end(&mut self, awake: Moment) {
+    pub fn end(&mut self, awake: Awake) {
         self.open -= 1;
         self.progress_at = awake;
     }
 
     /// Since any last ended, so that a long queue which moves is not taken for a stall.
-    pub fn stuck_for(&self, awake: Moment) -> Duration {
+    pub fn stuck_for(&self, awake: Awake) -> Duration {
         if self.open > 0 { awake - self.progress_at } else { Duration::ZERO }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Role};
 use flotilla_shard::View;
 use flotilla_types::{
-    BatchNo, Epoch, EpochStart, FormatVersion, Moment, NodeId, ShardId, WallTime,
+    BatchNo, Epoch, EpochStart, FormatVersion, Moment, NodeId, ShardId, Steady, Unpaused, WallTime,
 };
 
 use crate::format::frame::Heartbeat;
@@ -67,9 +67,8 @@ pub struct Facts {
     pub me: Identity,
     pub seed: u64,
     pub now: Moment,
-    pub steady: Moment,
-    /// The steady clock, less every pause of the process, or of a worker, in which the node has missed a heartbeat.
-    pub unpaused: Moment,
+    pub steady: Steady,
+    pub unpaused: Unpaused,
     pub wall: WallTime,
     /// The turn's batch is numbered when the turn ends. That will be `log.current`, or later.
     pub log: LogSpan,

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use flotilla_types::{Moment, Now, WallTime};
+use flotilla_types::{Moment, Now, Steady, WallTime};
 use rustix::time::{ClockId, clock_gettime};
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -21,9 +21,9 @@ pub fn now() -> Now {
 }
 
 /// The raw clock is the only one that no slew speeds up: see clock_gettime(2).
-fn steady() -> Moment {
-    let Moment(micros) = Moment(0) + read(ClockId::MonotonicRaw);
-    Moment(micros - micros / CRYSTAL_PARTS)
+fn steady() -> Steady {
+    let Steady(micros) = Steady(0) + read(ClockId::MonotonicRaw);
+    Steady(micros - micros / CRYSTAL_PARTS)
 }
 
 fn read(clock: ClockId) -> Duration {

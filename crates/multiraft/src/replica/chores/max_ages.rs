@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::Command;
-use flotilla_types::{MaxAgeRules, Moment, ShardId};
+use flotilla_types::{MaxAgeRules, ShardId, Unpaused};
 
 use super::Chores;
 use crate::replica::group::Group;
@@ -26,7 +26,7 @@ const RULE_BYTES: usize = 8;
 #[derive(Default)]
 pub struct ListWait {
     /// While a list is queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
-    since: Option<Moment>,
+    since: Option<Unpaused>,
     /// The version of the last list for which it has stopped the shard's rules.
     stopped_rules_for: u64,
 }

@@ -5,7 +5,7 @@
 //! forgotten votes and entries. So the snapshot waits until the leader has applied an entry that it proposed
 //! while linked to that very process. Any earlier promotion is then in the snapshot, and a voter rejoins.
 
-use flotilla_types::Moment;
+use flotilla_types::Awake;
 
 use super::followers::Lag;
 use super::leadership::Leadership;
@@ -23,12 +23,12 @@ pub struct Newborns(Vec<Newborn>);
 struct Newborn {
     id: ReplicaId,
     /// Of the link during which the entry at `index` was proposed.
-    linked_at: Option<Moment>,
+    linked_at: Option<Awake>,
     index: LogIndex,
     awaits_snapshot: bool,
 }
 
-fn linked_at(id: ReplicaId, env: &Env) -> Option<Moment> {
+fn linked_at(id: ReplicaId, env: &Env) -> Option<Awake> {
     env.peers.linked_at(id.node)
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::Moment;
+use flotilla_types::Awake;
 
 use crate::Config;
 
@@ -19,7 +19,7 @@ pub struct Allowance {
     /// What the driver last reported, and what has been spent since.
     unsent_bytes: usize,
     /// Since when the link has never run dry, and what it has sent meanwhile.
-    busy: Option<(Moment, usize)>,
+    busy: Option<(Awake, usize)>,
     /// Some has been spent since the last frame left.
     has_spent: bool,
 }
@@ -54,7 +54,7 @@ impl Allowance {
         std::mem::take(&mut self.has_spent)
     }
 
-    pub fn on_unsent(&mut self, unsent_bytes: usize, is_more_waiting: bool, awake: Moment) {
+    pub fn on_unsent(&mut self, unsent_bytes: usize, is_more_waiting: bool, awake: Awake) {
         let before = std::mem::replace(&mut self.unsent_bytes, unsent_bytes);
         let just_sent = before.saturating_sub(unsent_bytes);
         self.busy = match self.busy {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Decoder;
-use flotilla_types::{Moment, NodeId, ShardId};
+use flotilla_types::{Awake, NodeId, ShardId};
 
 use self::allowance::{Allowance, QUEUE_TIME};
 use crate::format::message::{Body, Message};
@@ -54,8 +54,7 @@ struct Waiting {
     term: Term,
     /// Of an append: its follower's serial, and the entry before its first.
     start: Option<(u32, EntryId)>,
-    /// On the awake clock.
-    since: Moment,
+    since: Awake,
 }
 
 impl Waiting {
@@ -90,7 +89,7 @@ impl Pieces {
     }
 
     /// Returns whether `append`, which lies in `list`, must wait. If so, it has been copied.
-    pub fn take_append(&mut self, append: Append, list: &Bytes, awake: Moment) -> bool {
+    pub fn take_append(&mut self, append: Append, list: &Bytes, awake: Awake) -> bool {
         let (shard, term) = (append.address.shard, append.address.term);
         self.withdraw_before(shard, term);
         let bytes = append.entries.byte_len() + MESSAGE_OVERHEAD_BYTES;
@@ -108,7 +107,7 @@ impl Pieces {
 
     /// Removes those of a worker's `messages` that must wait.
     #[inline]
-    pub fn take_messages(&mut self, messages: &mut Vec<u8>, awake: Moment) {
+    pub fn take_messages(&mut self, messages: &mut Vec<u8>, awake: Awake) {
         let large_bytes = match messages.len() < self.large_bytes {
             true => 0,
             false => split(messages).map(<[u8]>::len).filter(|&it| it >= self.large_bytes).sum(),
@@ -153,7 +152,7 @@ impl Pieces {
         shard: ShardId,
         term: Term,
         start: Option<(u32, EntryId)>,
-        since: Moment,
+        since: Awake,
         encode: impl FnOnce() -> Vec<u8>,
     ) {
         if self.held_bytes >= self.limit_bytes {
@@ -198,7 +197,7 @@ impl Pieces {
 
     /// Adds what there is room for. Call for every frame, after its lists and messages.
     #[inline]
-    pub fn fill(&mut self, frame: &mut Parts, awake: Moment) {
+    pub fn fill(&mut self, frame: &mut Parts, awake: Awake) {
         let waited = self.longest_wait(awake);
         while let Some(&shard) = self.order.front() {
             let queue = self.by_shard.get_mut(&shard).expect("it is in the order");
@@ -231,7 +230,7 @@ impl Pieces {
         }
     }
 
-    pub fn longest_wait(&self, awake: Moment) -> Duration {
+    pub fn longest_wait(&self, awake: Awake) -> Duration {
         self.order
             .iter()
             .map(|shard| awake - self.by_shard[shard][0].since)
@@ -248,7 +247,7 @@ impl Pieces {
         std::mem::take(&mut self.has_dropped)
     }
 
-    pub fn on_unsent(&mut self, bytes: usize, awake: Moment) {
+    pub fn on_unsent(&mut self, bytes: usize, awake: Awake) {
         self.allowance.on_unsent(bytes, !self.order.is_empty(), awake);
     }
 

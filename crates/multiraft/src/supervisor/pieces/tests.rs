@@ -31,7 +31,7 @@ fn offer_to(serial: u32, pieces: &mut Pieces, shard: u32, term: u64, body: Body)
         None,
         &mut messages,
     );
-    pieces.take_messages(&mut messages, Moment(0));
+    pieces.take_messages(&mut messages, Awake(0));
     !messages.is_empty()
 }
 
@@ -40,8 +40,8 @@ fn drain(pieces: &mut Pieces) -> Vec<u32> {
     let (mut joiner, mut shards) = (Joiner::default(), Vec::new());
     while pieces.look_again_after().is_some() {
         let mut frame = Parts::default();
-        pieces.fill(&mut frame, Moment(0));
-        pieces.on_unsent(0, Moment(0));
+        pieces.fill(&mut frame, Awake(0));
+        pieces.on_unsent(0, Awake(0));
         let frame = Bytes::from(Vec::from_iter(frame.finish()).concat());
         for (_, section) in sections(&frame).unwrap() {
             let whole = joiner.add(Piece::decode(&frame.slice_ref(section)).unwrap());
@@ -95,7 +95,7 @@ fn what_waits_is_withdrawn_when_its_sender_has_ceased_to_lead() {
     for (term, body) in [(2, Body::NotLeading), (3, Body::Pong { commit: LogIndex::FIRST })] {
         let pieces = &mut Pieces::new(&Config::default());
         _ = [1, 2].map(|shard| offer(pieces, shard, 2, append(LARGE)));
-        pieces.fill(&mut Parts::default(), Moment(0));
+        pieces.fill(&mut Parts::default(), Awake(0));
         assert!(offer(pieces, 1, term, body));
         assert_eq!(drain(pieces), [2]);
     }
@@ -126,7 +126,7 @@ fn large_appends_go_whole_once_a_link_has_proved_wide_and_until_it_narrows() {
     drain(pieces);
     assert!(offer(pieces, 1, 2, append(LARGE)));
     for step in 1..=10 {
-        pieces.on_unsent(LARGE - LARGE * step / 10, Moment(0) + QUEUE_TIME * step as u32);
+        pieces.on_unsent(LARGE - LARGE * step / 10, Awake(0) + QUEUE_TIME * step as u32);
     }
     assert_eq!(pieces.allowance.room(), LARGE / 10);
     assert!(!offer(pieces, 1, 2, append(LARGE)));

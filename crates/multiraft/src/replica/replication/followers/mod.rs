@@ -7,7 +7,7 @@ mod needs;
 mod refill;
 pub mod streaming;
 
-use flotilla_types::Moment;
+use flotilla_types::Awake;
 
 use crate::StopReason;
 use crate::catch_up::Kind;
@@ -29,8 +29,8 @@ pub struct Followers {
     copied: Vec<(ReplicaId, Option<LogIndex>)>,
     /// Whether the group lacked a majority that keeps up, as its needs last said.
     are_awaited: bool,
-    /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
-    pub rebase_at: Option<Moment>,
+    /// Set while the group waits for a catch-up that a rebase would cut short.
+    pub rebase_at: Option<Awake>,
     /// If the group waits only for a follower's reads, that begins again once this entry has committed.
     pub paced_through: LogIndex,
 }
@@ -73,13 +73,13 @@ pub struct GapFeed {
     pub base: LogIndex,
     /// As the follower last said.
     pub filled: LogIndex,
-    /// Since when it has been sent more than that. On the awake clock.
-    pub awaited_since: Option<Moment>,
+    /// Since when it has been sent more than that.
+    pub awaited_since: Option<Awake>,
 }
 
 impl GapFeed {
     /// `None` if the follower has lost some in a restart, or has skipped again.
-    fn after_report(self, filled: LogIndex, base: LogIndex, now: Moment) -> Option<GapFeed> {
+    fn after_report(self, filled: LogIndex, base: LogIndex, now: Awake) -> Option<GapFeed> {
         let keeps_up = filled > self.filled || filled >= self.sent.index;
         let awaited_since = (!keeps_up).then(|| self.awaited_since.unwrap_or(now));
         (filled >= self.filled && base == self.base).then_some(GapFeed {
