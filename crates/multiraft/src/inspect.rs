@@ -21,8 +21,8 @@ use crate::format::piece::{Joiner, PIECE, Piece};
 use crate::format::record::{Record, Vote};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{is_workers, sections};
-use crate::replica::raft::membership::{MemberRole, Membership};
-use crate::replica::raft::numbers::Term;
+use crate::raft_types::membership::{MemberRole, Membership};
+use crate::raft_types::numbers::Term;
 use crate::{Channel, Frame, WorkerCount};
 
 /// A replica's number, which is unique within its group and never used again.
@@ -343,7 +343,7 @@ fn change(serial: Serial, record: Record) -> Option<Change> {
     })
 }
 
-fn entry_id(id: crate::replica::raft::entries::EntryId) -> EntryId {
+fn entry_id(id: crate::raft_types::entries::EntryId) -> EntryId {
     EntryId { term: id.term.0, index: id.index.0 }
 }
 

@@ -14,18 +14,22 @@
 //! From the top down: `host` outlines a turn; the `supervisor` owns what is per node; each `worker` owns
 //! a share of the replicas, and their multi-appends; a `replica` is one member of one group,
 //! which reads an `Env` and writes to an `Outbox`; `replica::raft` is the only module that knows the `raft` crate.
+//! Below it, `peers` is what the node knows of its neighbours, and `balance` decides who should lead.
 //! `format` draws every byte that is logged or sent, and
 //! [`inspect`] reads those bytes for the simulator. [`admission`] stands in front of it all.
 
 pub mod admission;
 mod api;
+mod balance;
 mod catch_up;
 pub mod feed;
 mod format;
 mod host;
 pub mod inspect;
+mod peers;
 mod proven_date;
 mod purge;
+mod raft_types;
 mod replica;
 mod storage;
 pub mod subscribe;
@@ -41,6 +45,7 @@ pub use api::{
     Channel, Cores, Frame, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES, MalformedCommand,
     OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
 };
+pub use balance::{Capacity, LeaderChanges, Reason};
 pub use catch_up::MAX_SNAPSHOT_CREDIT_BYTES;
 pub use flotilla_shard::MaxAgeHistory;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
@@ -50,24 +55,23 @@ pub use format::piece::{Joiner, MAX_JOINED_BYTES, Piece};
 pub use format::record::describe_batch;
 pub use host::Host;
 pub use host::bad_memory::Memory;
+pub use host::recovery::{Recovery, RecoveryError};
 pub use proven_date::ProvenDate;
 pub use purge::{Files, Holdup, Horizon, PurgeStatus, Purger};
-pub use replica::raft::membership::{Member, Membership};
+pub use raft_types::membership::{Member, Membership};
+pub use replica::env::Outlook;
 pub use replica::stall::Stall;
 pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
-pub use storage::recovery::{Recovery, RecoveryError};
 pub use storage::salvage::{SalvageError, salvage};
 pub use storage::stored_log::StoredLog;
 pub use storage::unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
 pub use supervisor::Supervisor;
-pub use supervisor::balance::{Capacity, LeaderChanges, Reason};
 pub use supervisor::pressure::{Pressure, Storage};
 pub use supervisor::purge::{PurgeOrder, PurgeReport};
 pub use supervisor::restore::{Loading, held_by_majority};
 pub use supervisor::stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
 pub use supervisor::turn::Turn;
 pub use worker::Worker;
-pub use worker::env::Outlook;
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -8,8 +8,8 @@ use flotilla_types::{AwaitedPeer, Epoch, Incarnation, NodeId, ShardId, TokenRang
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
+use crate::balance::{Capacity, LeaderChanges, Reason};
 use crate::catch_up::IoUrgency;
-use crate::supervisor::balance::{Capacity, LeaderChanges, Reason};
 use crate::{Membership, Stall, StopReason, StoppableVerdict};
 
 macro_rules! counters {

@@ -16,7 +16,7 @@ use crate::format::frame::{
     Grant, LANES, PROBE, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SNAPSHOT_LANE,
     SnapshotHeader, Urgency, Want,
 };
-use crate::supervisor::peers::Peers;
+use crate::peers::Peers;
 use crate::{Config, Identity, Map};
 
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
@@ -374,9 +374,9 @@ mod tests {
     use crate::catch_up::Strain;
     use crate::catch_up::stream::Stream;
     use crate::format::frame::LiveHeader;
-    use crate::replica::raft::entries::EntryId;
-    use crate::replica::raft::membership::Membership;
-    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::raft_types::entries::EntryId;
+    use crate::raft_types::membership::Membership;
+    use crate::raft_types::numbers::{LogIndex, Term};
 
     /// What a strained node grants a sender that uses all its credit, in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {

@@ -34,7 +34,7 @@ pub use self::io_urgency::{Clients, IoUrgency};
 pub use self::scan::Scanned;
 pub use self::snapshots::{Reading, ReadingDone};
 use crate::format::frame::Urgency;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
 
 /// What one follower of one group lacks.
 #[derive(Clone, Copy, Debug)]

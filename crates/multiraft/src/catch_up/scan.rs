@@ -17,8 +17,8 @@ use crate::format::batch::for_each_record;
 use crate::format::frame::Urgency;
 use crate::format::record::Record;
 use crate::format::run::{Run, RunBuilder};
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 use crate::{JobError, Map};
 
 /// About ten small entries.
@@ -334,7 +334,7 @@ mod tests {
     use crate::format::put_section;
     use crate::format::record::RecordWriter;
     use crate::format::run::{Entry, EntryKind};
-    use crate::replica::raft::numbers::Term;
+    use crate::raft_types::numbers::Term;
 
     const BATCHES: u64 = 100;
 

@@ -119,9 +119,9 @@ mod tests {
     use crate::format::multi_append::{Recipient, SharedAppend};
     use crate::format::record::{RecordWriter, describe_batch};
     use crate::format::run::{Entry, EntryKind, Run};
-    use crate::replica::raft::entries::EntryId;
-    use crate::replica::raft::membership::ReplicaId;
-    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::raft_types::entries::EntryId;
+    use crate::raft_types::membership::ReplicaId;
+    use crate::raft_types::numbers::{LogIndex, Term};
 
     #[test]
     fn an_append_is_logged_without_a_copy_and_read_as_the_entries_of_the_replica_that_logged_it() {

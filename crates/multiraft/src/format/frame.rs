@@ -23,11 +23,11 @@ use flotilla_types::{Awake, ShardId, WallTime};
 use super::counter;
 use super::division::WorkerCount;
 use crate::Horizon;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::balance::Capacity;
-use crate::supervisor::health::Health;
+use crate::balance::Capacity;
+use crate::format::health::Health;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 
 /// Section tags of a snapshot: its header, any number of chunks, then an empty end.
 pub const SNAPSHOT_BEGIN: u8 = 0x80;

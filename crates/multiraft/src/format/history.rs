@@ -11,7 +11,7 @@ use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use super::counter;
-use crate::replica::raft::entries::{Entries, EntryId, MAX_MARKS, Mark};
+use crate::raft_types::entries::{Entries, EntryId, MAX_MARKS, Mark};
 
 const MISFIT: Malformed = Malformed("a replica's history does not fit its log");
 
@@ -59,8 +59,8 @@ pub fn decode(input: &mut Decoder, entries: &mut Entries) -> Result<(), Malforme
 mod tests {
     use super::*;
     use crate::format::run::{Entry, EntryKind};
-    use crate::replica::raft::entries::LogSpan;
-    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::raft_types::entries::LogSpan;
+    use crate::raft_types::numbers::{LogIndex, Term};
 
     /// Entries from 2 on with these terms, each in a checkpoint of its own.
     fn log(terms: &[u64], applied: usize) -> Entries {

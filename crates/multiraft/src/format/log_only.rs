@@ -13,9 +13,9 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use super::message::decode_stop_reason;
 use super::run::{Entry, Run};
 use crate::StopReason;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 const EARLIER_SEGMENT_BYTES: usize = 64 << 10;
 

@@ -8,6 +8,7 @@ pub mod batch;
 pub mod describe;
 pub mod division;
 pub mod frame;
+pub mod health;
 mod history;
 pub mod log_only;
 pub mod message;
@@ -19,8 +20,8 @@ pub mod run;
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 /// Whether a section holds one worker's messages or records.
 pub fn is_workers(tag: u8) -> bool {

@@ -20,9 +20,9 @@ use flotilla_types::{NodeId, ShardId};
 
 use super::message::{Body, Message, check_terms};
 use super::run::Run;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 /// On either channel.
 pub const APPENDS: u8 = 0x90;

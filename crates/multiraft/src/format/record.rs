@@ -39,9 +39,9 @@ use super::run::Run;
 use super::{counter, history};
 use crate::Horizon;
 use crate::StopReason;
-use crate::replica::raft::entries::{Entries, EntryId};
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::{Entries, EntryId};
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::supervisor::retention::Lenders;
 
 pub const TESTIMONY: u8 = 0x80;

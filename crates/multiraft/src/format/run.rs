@@ -8,8 +8,8 @@
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::replica::raft::membership::Membership;
-use crate::replica::raft::numbers::Term;
+use crate::raft_types::membership::Membership;
+use crate::raft_types::numbers::Term;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {

@@ -3,6 +3,7 @@
 //! A server takes it [apart](Host::into_parts). [`Host::turn`] shows what each of its threads then does.
 
 pub mod bad_memory;
+pub mod recovery;
 mod status;
 
 use std::ops::{Deref, DerefMut};

@@ -7,10 +7,10 @@
 use smallvec::SmallVec;
 
 use crate::format::message::{Body, SurveyMessage};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, ReplicaId};
 use crate::replica::group::Group;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 #[derive(Default)]
 pub struct Barrier(Option<Box<Round>>);

@@ -9,16 +9,16 @@ use smallvec::SmallVec;
 
 use super::Replica;
 use crate::StopReason;
+use crate::balance::Reason;
 use crate::format::frame::SnapshotHeader;
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
+use crate::raft_types::entries::{Entries, EntryId};
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
 use crate::replica::group::group;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Consensus;
-use crate::replica::raft::entries::{Entries, EntryId};
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// What a replica has handed to the shared log.
 pub struct Durability {

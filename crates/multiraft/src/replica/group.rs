@@ -13,14 +13,14 @@ use crate::format::log_only::LogOnly;
 use crate::format::message::{Body, Message};
 use crate::format::record::RecordWriter;
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, MemberRole, Membership, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::durability::LoggedVote;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Consensus;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
 use crate::replica::repair::stopped::Stopped;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 #[derive(Clone, Copy)]
 pub struct Group<'a> {

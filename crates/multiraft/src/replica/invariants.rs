@@ -2,9 +2,9 @@
 
 use super::Replica;
 use crate::format::record::Vote;
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::raft::Standing;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
 
 /// What no visit may take back.
 #[derive(Clone, Copy, Debug)]

@@ -10,7 +10,7 @@ use super::Replica;
 use super::raft::Consensus;
 use super::replication::leadership::Leadership;
 use crate::Operation;
-use crate::worker::env::Env;
+use crate::replica::env::Env;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {

@@ -14,14 +14,14 @@ use flotilla_types::{FormatVersion, ShardId, limits};
 
 use crate::format::message::{Body, Message};
 use crate::format::run::{Entry, EntryKind};
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::serve::read_budget::Unapplied;
 use crate::replica::serve::requests::MAX_UNAPPLIED;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Operation, Request};
 
 /// Each entry has one operation's numbers for nothing, and one more entry of the largest size may follow these.

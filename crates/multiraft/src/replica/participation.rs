@@ -2,11 +2,11 @@
 
 use flotilla_types::Incarnation;
 
+use crate::raft_types::membership::Member;
 use crate::replica::durability::Durability;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::Member;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 pub struct Participation {
     /// Its group has said so, and the worker will bury it after this visit. Only a rescue undoes that.

@@ -21,11 +21,11 @@ use crate::format::message::{
 };
 use crate::format::multi_append::CONFIRMED;
 use crate::format::run::Run;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 /// How much a message needs to be on its sender's disk, or how much is there. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

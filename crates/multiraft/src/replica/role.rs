@@ -6,10 +6,10 @@
 use super::Replica;
 use super::election::{Election, Elector};
 use super::replication::leadership::Leadership;
+use crate::balance::Reason;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 pub enum Role {
     /// Its leader's node is up, so it needs no timer.

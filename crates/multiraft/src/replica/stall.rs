@@ -5,10 +5,10 @@ use std::fmt;
 use flotilla_types::NodeId;
 
 use crate::StopReason;
+use crate::raft_types::membership::Member;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::Member;
 use crate::replica::replication::leadership::Leadership;
-use crate::worker::env::Env;
 
 /// What a shard waits for, and on which node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

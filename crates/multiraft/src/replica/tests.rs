@@ -18,11 +18,11 @@ use crate::format::log_only::LogOnly;
 use crate::format::message::{Ballot, Body, Message, RejoinMessage};
 use crate::format::multi_append::{Address, Append};
 use crate::format::run::{Entry, EntryKind, Run};
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::peers::Peers;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::peers::Peers;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::{
     Channel, Config, Host, Identity, Input, Membership, OneCore, Operation, Recovery, Report,
     Request, StopReason, Ticket,

@@ -15,12 +15,12 @@ use flotilla_shard::Command;
 use flotilla_types::{NodeId, Unpaused};
 
 use crate::format::run::{Entry, EntryKind, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::Member;
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::Member;
-use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::serve::conditions::has_disk_room;
-use crate::worker::env::Env;
 
 pub struct Uncounted {
     /// Invariant, on a leader: every command in its log was stamped at least this long before `as_of`,

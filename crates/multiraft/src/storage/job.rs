@@ -16,10 +16,10 @@ use crate::format::batch::for_each_record;
 use crate::format::log_only::decode_segment;
 use crate::format::record::Record;
 use crate::format::run::{Run, RunBuilder};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Digested;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
 
 /// One search of the WAL for a borrower reads about this much.
 const SEARCH_BYTES: usize = 4 << 20;

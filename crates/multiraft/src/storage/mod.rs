@@ -1,8 +1,7 @@
 //! The host's dealings with its disk: jobs while it runs, and recovery after it has stopped.
 
 pub mod job;
-pub mod recovery;
-mod replay;
+pub mod replay;
 pub mod salvage;
 pub mod stored_log;
 pub mod unsafe_recovery;

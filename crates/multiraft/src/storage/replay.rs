@@ -9,11 +9,11 @@ use flotilla_shard::Slot;
 use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, ShardId};
 
-use super::recovery::RecoveryError;
 use crate::format::batch::read_section;
 use crate::format::record::{Record, Saved};
 use crate::format::run::Run;
-use crate::replica::raft::entries::{Entries, EntryId, LogSpan};
+use crate::host::recovery::RecoveryError;
+use crate::raft_types::entries::{Entries, EntryId, LogSpan};
 use crate::{Cores, Map, WorkerCount};
 
 /// Of the log, for each core in a round. Enough to pay for waking it.
@@ -22,7 +22,7 @@ const STRETCH_BYTES: usize = 4 << 20;
 /// Of records, with its tag. There may have been any number of workers when it was written.
 type Section = (BatchNo, u8, Bytes);
 
-pub(super) struct Replays {
+pub(crate) struct Replays {
     /// By worker.
     shares: Vec<Share>,
     from: BatchNo,

@@ -25,8 +25,8 @@ use crate::format::record::{
     CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
 };
 use crate::format::sections;
-use crate::replica::raft::entries::LogSpan;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::entries::LogSpan;
+use crate::raft_types::numbers::LogIndex;
 use crate::storage::replay::Replay;
 
 /// Where replay starts while the checkpoint holds all that the old WAL can give.
@@ -259,11 +259,11 @@ mod tests {
     use crate::format::multi_append::{Address, Append};
     use crate::format::parts::Parts;
     use crate::format::run::{Entry, EntryKind, Run};
+    use crate::raft_types::entries::EntryId;
+    use crate::raft_types::numbers::Term;
     use crate::replica::Replica;
-    use crate::replica::raft::entries::EntryId;
-    use crate::replica::raft::numbers::Term;
+    use crate::replica::outbox::Outbox;
     use crate::replica::tests::{empty_host, three_voters};
-    use crate::worker::outbox::Outbox;
 
     /// Entry 2 is of term 2, unless the missing batch replaced it. A leader of term 4 then sends entry 3.
     #[test]

@@ -7,7 +7,7 @@ use flotilla_shard::{EngineError, SlotRange, View};
 
 use super::job::read_tail;
 use crate::format::run::{EntryKind, Run};
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
 
 /// About what one part holds.
 pub(crate) const PART_BYTES: usize = 1 << 20;

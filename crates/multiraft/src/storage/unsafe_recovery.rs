@@ -3,7 +3,7 @@
 
 use flotilla_types::{Epoch, NodeId};
 
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
 use crate::{Kept, LoanReport, ShardReport, StopReason};
 
 /// A log that was begun afresh starts at this term.

@@ -5,11 +5,11 @@ use std::time::Duration;
 use flotilla_types::{Awake, Moment};
 
 use super::Supervisor;
-use super::balance::{BUSY_LOAD, Capacity, Controller, Neighbours, Reason, Signs};
-use super::peers::Peer;
 use super::pressure::{SLOWED, THROTTLED};
 use crate::Config;
 use crate::api::report::Counters;
+use crate::balance::{BUSY_LOAD, Capacity, Controller, Neighbours, Reason, Signs};
+use crate::peers::Peer;
 
 #[derive(Default)]
 pub struct CapacityMeter {

@@ -8,7 +8,7 @@ use flotilla_types::ShardId;
 
 use super::Supervisor;
 use crate::Worker;
-use crate::replica::raft::membership::Membership;
+use crate::raft_types::membership::Membership;
 use crate::worker::replicas::{Birth, Replicas};
 
 pub enum Errand {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use flotilla_types::{Awake, NodeId, ShardId};
 
 use super::Supervisor;
-use super::health::Health;
 use super::pressure::of_majority;
 use super::refill::Refill;
+use crate::format::health::Health;
 use crate::replica::Event;
 use crate::worker::Worker;
 

@@ -12,8 +12,8 @@ use flotilla_types::{Awake, BatchNo, Moment};
 
 use crate::MAX_FRAME_BYTES;
 use crate::format::frame::{Grant, Heartbeat, LiveHeader, Settled, Want};
+use crate::format::health::Health;
 use crate::format::parts::Parts;
-use crate::supervisor::health::Health;
 
 /// A resync is as large as the groups are many, so it must not be what overflows a link again.
 const RESYNC_GAP: Duration = Duration::from_millis(250);

@@ -6,7 +6,6 @@
 //! The supervisor has no thread and holds no replica. Workers' threads take turns with it, so what it does
 //! for a frame or a batch must not grow with the writes in it.
 
-pub mod balance;
 mod batching;
 mod capacity;
 pub mod checkpoint;
@@ -14,13 +13,11 @@ mod damage;
 pub mod desk;
 pub mod errands;
 mod gate;
-pub mod health;
 mod heartbeat;
 mod inputs;
 pub mod link;
 mod neighbours;
 mod outputs;
-pub mod peers;
 pub mod pieces;
 pub mod pressure;
 pub mod purge;
@@ -45,14 +42,12 @@ use flotilla_shard::{Damage, View};
 use flotilla_types::{AwaitedPeer, Awake, Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
-use self::balance::TransferBudget;
 use self::batching::Batching;
 use self::checkpoint::Checkpointer;
 use self::desk::Desks;
 use self::gate::Healing;
 use self::heartbeat::EntryWindow;
 use self::neighbours::NeighbourSearch;
-use self::peers::Peers;
 use self::purge::Purges;
 use self::refill::{OtherCopies, Refill};
 use self::retention::Retention;
@@ -62,10 +57,12 @@ use self::stoppable::StoppableCheck;
 use self::syncs::Syncs;
 use self::vitals::Vitals;
 use crate::api::report::Counters;
+use crate::balance::TransferBudget;
 use crate::catch_up::{Budget, Intake};
 use crate::format::frame::Settled;
-use crate::replica::raft::entries::LogSpan;
-use crate::worker::env::{Env, Facts};
+use crate::peers::Peers;
+use crate::raft_types::entries::LogSpan;
+use crate::replica::env::{Env, Facts};
 use crate::{Config, Identity, Map, Outlook, Release, Suspicion, Worker};
 
 pub struct Supervisor {
@@ -211,7 +208,7 @@ impl Supervisor {
         if gap >= self.config.suspect_after || is_stuck {
             self.peers.on_waking(now.moment);
         }
-        if gap > peers::OVERDUE_HEARTBEATS * self.config.heartbeat_interval || is_stuck {
+        if gap > crate::peers::OVERDUE_HEARTBEATS * self.config.heartbeat_interval || is_stuck {
             self.vitals.paused_for += now.steady - before.steady;
         }
         (now.moment, awake)

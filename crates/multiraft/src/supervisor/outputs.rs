@@ -14,8 +14,8 @@ use crate::format::parts::{Parts, recycle};
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
 use crate::replica::Event;
+use crate::replica::outbox::Queues;
 use crate::worker::Worker;
-use crate::worker::outbox::Queues;
 use crate::{Channel, Frame, Job, JobKind, Map, Output};
 
 const IDLE_DISK_TEST_EVERY: Duration = Duration::from_secs(5);

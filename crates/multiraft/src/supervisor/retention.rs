@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use flotilla_types::{Awake, BatchNo, ShardId};
 
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
 use crate::{Kept, Release};
 
 /// For each shard, the first entry that its replica could have lent when the order came.

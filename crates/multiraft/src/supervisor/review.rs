@@ -12,13 +12,13 @@ use std::time::Duration;
 use flotilla_types::{Moment, NodeId};
 
 use super::Supervisor;
-use super::balance::Capacity;
-use super::health::Health;
-use super::peers::Progress;
 use crate::Worker;
+use crate::balance::Capacity;
 use crate::catch_up::Strain;
 use crate::format::frame::Heartbeat;
-use crate::worker::env::Review;
+use crate::format::health::Health;
+use crate::peers::Progress;
+use crate::replica::env::Review;
 use crate::worker::mail::Mail;
 
 /// How long a review takes if nothing waits for it, at most. And if the node is strained throughout.

@@ -8,15 +8,15 @@ use flotilla_shard::{Read, RowCache, SnapshotReader};
 use flotilla_types::{AwaitedPeer, NodeId, Query, ShardId};
 
 use super::Supervisor;
-use super::balance::Capacity;
-use super::peers::{Peer, Progress};
 use super::refill::Refill;
 use super::stoppable::RoundNo;
 use crate::StoredLog;
 use crate::api::report::{Condition, Counters, PeerReport, Report, ShardReport};
+use crate::balance::Capacity;
 use crate::catch_up::{Clients, IoUrgency};
 use crate::format::frame::Want;
-use crate::replica::raft::numbers::LogIndex;
+use crate::peers::{Peer, Progress};
+use crate::raft_types::numbers::LogIndex;
 use crate::worker::Worker;
 use crate::{Suspicion, WorkerCount};
 

@@ -11,10 +11,10 @@ use flotilla_types::{Moment, NodeId, ShardId};
 use smallvec::SmallVec;
 
 use crate::format::message::{Body, ReplicaStatus, SurveyMessage};
+use crate::peers::Peers;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
 use crate::replica::Event;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::supervisor::peers::Peers;
 use crate::worker::replicas::Replicas;
 use crate::{Map, Worker, WorkerSet};
 

@@ -9,12 +9,12 @@ use flotilla_types::{Awake, BatchNo, Moment, Now, Unpaused};
 use super::Supervisor;
 use super::capacity::CapacityMeter;
 use super::checkpoint::Demand;
-use super::health::Health;
 use super::pressure::{Pressure, Storage, THROTTLED};
 use super::traffic::Traffic;
 use crate::api::report::Counters;
 use crate::format::frame::Urgency;
-use crate::worker::ration::Ration;
+use crate::format::health::Health;
+use crate::replica::ration::Ration;
 
 /// How long a node counts as ailing after the last sign of it.
 const AILING_TIME: Duration = Duration::from_millis(2500);

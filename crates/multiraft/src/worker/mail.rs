@@ -7,11 +7,11 @@ use flotilla_shard::{ChangeList, Damage};
 use flotilla_types::{NodeId, ShardId};
 
 use super::Worker;
-use super::env::{Env, Review};
 use super::multi_append::List;
 use super::replicas::Birth;
 use crate::catch_up::Scanned;
 use crate::replica::Event;
+use crate::replica::env::{Env, Review};
 
 pub enum Mail {
     /// A section of ordinary messages. Some may be for other workers.

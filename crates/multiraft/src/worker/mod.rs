@@ -3,16 +3,12 @@
 //! A worker shares nothing with the others. At the start of a turn the supervisor gives it its `mail`
 //! and an [`Env`](env::Env), and at the end takes its records and messages. [`Worker::run`] is the outline.
 
-pub mod env;
 pub mod mail;
 pub mod multi_append;
-pub mod outbox;
-pub mod ration;
 pub mod replicas;
 mod status;
 mod subscribers;
 pub mod throttle;
-pub mod trickle;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,12 +16,12 @@ use std::sync::Arc;
 use flotilla_shard::ShardLosses;
 use flotilla_types::{BatchNo, Error, Limit, Moment, NodeId, ShardId};
 
-use self::env::Review;
 use self::mail::Mail;
 use self::multi_append::{Receiver, Sender};
 use self::replicas::Replicas;
 use self::throttle::{Throttle, Verdict};
 use crate::replica::Event;
+use crate::replica::env::Review;
 use crate::subscribe::StreamId;
 use crate::supervisor::checkpoint::Stride;
 use crate::{Operation, Output, Request, Turn, WorkerCount};

@@ -7,7 +7,7 @@ use flotilla_shard::MaxAgeHistory;
 use flotilla_types::{MaxAgeRules, NodeId, ShardId};
 
 use super::Worker;
-use super::env::Env;
+use crate::replica::env::Env;
 use crate::{Kept, Outlook, Pledge, Report, ShardReport};
 
 impl Worker {

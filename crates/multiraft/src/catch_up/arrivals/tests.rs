@@ -2,9 +2,9 @@ use flotilla_shard::{Checkpoint, Command, MemEngine, Stamp, flip};
 use flotilla_types::{Incarnation, Mutation, NodeId, RequestId, ShardId, WallTime, Write};
 
 use super::*;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::Membership;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::Membership;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 const SLOT: Slot = Slot(7);
 const LATE: Moment = Moment(1 << 40);

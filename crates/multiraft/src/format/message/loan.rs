@@ -5,8 +5,8 @@ use flotilla_types::codec::{Decoder, Malformed};
 
 use super::{UNKNOWN_KIND, check_terms, put};
 use crate::format::run::Run;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LoanMessage {

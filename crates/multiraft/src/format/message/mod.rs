@@ -26,9 +26,9 @@ pub use self::scrub::ScrubMessage;
 pub use self::survey::{ReplicaStatus, SurveyMessage};
 use super::run::{Entry, Run};
 use crate::StopReason;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 const UNKNOWN_KIND: Malformed = Malformed("unknown kind of message");
 

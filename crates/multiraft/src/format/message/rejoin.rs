@@ -6,9 +6,9 @@ use flotilla_types::codec::{Decoder, Malformed};
 use super::loan::decode_lent;
 use super::{UNKNOWN_KIND, put};
 use crate::format::run::Run;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::Membership;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::Membership;
+use crate::raft_types::numbers::{LogIndex, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RejoinMessage {

@@ -3,8 +3,8 @@
 use flotilla_types::codec::{Decoder, Malformed};
 
 use super::{UNKNOWN_KIND, put};
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScrubMessage {

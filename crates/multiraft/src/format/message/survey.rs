@@ -4,8 +4,8 @@ use flotilla_types::codec::{Decoder, Malformed};
 
 use super::{UNKNOWN_KIND, put};
 use crate::Shortfall;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::Membership;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::Membership;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SurveyMessage {

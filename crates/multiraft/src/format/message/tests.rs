@@ -1,7 +1,7 @@
 use super::*;
 use crate::Shortfall;
 use crate::format::run::{Entry, EntryKind};
-use crate::replica::raft::membership::Membership;
+use crate::raft_types::membership::Membership;
 
 #[test]
 fn every_message_round_trips_and_keeps_its_bytes() {

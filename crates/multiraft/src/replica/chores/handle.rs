@@ -10,12 +10,12 @@ use smallvec::SmallVec;
 use super::Chores;
 use crate::format::run::EntryKind;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::{Group, group};
 use crate::replica::numbers::Numbering;
 use crate::replica::replication::leadership::{Leadership, NextTick};
 use crate::replica::time::WallBounds;
 use crate::replica::uncounted::Uncounted;
-use crate::worker::env::Env;
 
 pub struct Proposer<'a> {
     replica: &'a mut Replica,

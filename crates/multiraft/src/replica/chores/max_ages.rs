@@ -10,10 +10,10 @@ use flotilla_shard::Command;
 use flotilla_types::{MaxAgeRules, ShardId, Unpaused};
 
 use super::Chores;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::leadership::TICK_GRID;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// The lists that a node's leaders propose come to about one checkpoint in this time.
 const TIME_FOR_A_CHECKPOINT: Duration = Duration::from_secs(4);

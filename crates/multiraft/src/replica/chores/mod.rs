@@ -13,9 +13,9 @@ use flotilla_types::{Epoch, Moment};
 
 use self::handle::Proposer;
 use self::max_ages::ListWait;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::time::WallBounds;
-use crate::worker::env::Env;
 
 pub struct Chores<'a> {
     leader: Proposer<'a>,

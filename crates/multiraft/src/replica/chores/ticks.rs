@@ -6,9 +6,9 @@ use flotilla_shard::{Command, Shard};
 
 use super::Chores;
 use super::max_ages::may_have_waited_for_max_ages;
+use crate::replica::env::{Env, Review};
 use crate::replica::replication::leadership::{Leadership, TICK, TICK_GRID};
 use crate::replica::uncounted::{Uncounted, is_stamped};
-use crate::worker::env::{Env, Review};
 
 /// A crash, a backup and a new replica all lack the time that no command has counted. So while anything
 /// waits to expire, an otherwise idle leader counts it this often, or as the shard's lifetimes ask.

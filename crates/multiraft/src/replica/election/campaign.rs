@@ -8,15 +8,15 @@ use super::policy::{
     reason_to_replace, wins_tie_with,
 };
 use super::{Election, FIRST_RETRY, STAGGER, ask_if_removed};
+use crate::balance::Reason;
 use crate::format::message::{Ballot, Body, Message};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::replica::env::Env;
 use crate::replica::group::Group;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
 use crate::replica::replication::altered::would_lead_in_vain;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// For each shard that a node leads. When it fails, the answer queues behind those for all the others.
 const RETRY_PER_LEADER: Duration = Duration::from_micros(10);

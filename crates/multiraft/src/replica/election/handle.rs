@@ -3,10 +3,10 @@
 //! It can ask for pre-votes, and change its mind about who leads. Neither touches the log, and Raft alone
 //! decides every vote. So a mistake in an election's timing can cost time, but cannot lose a write.
 
+use crate::raft_types::membership::ReplicaId;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::ReplicaId;
-use crate::worker::env::Env;
 
 pub struct Elector<'a>(&'a mut Replica);
 

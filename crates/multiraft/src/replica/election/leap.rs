@@ -7,9 +7,9 @@
 //! waits for that election, and shares its sync.
 
 use crate::format::message::{Ballot, Body, LogOnlyMessage, Message};
+use crate::raft_types::numbers::Term;
 use crate::replica::Replica;
-use crate::replica::raft::numbers::Term;
-use crate::worker::env::Env;
+use crate::replica::env::Env;
 
 /// Each boot adds a random part of this, since one image may be vouched for twice.
 const SPREAD: u64 = 1 << 14;

@@ -24,13 +24,13 @@ use smallvec::SmallVec;
 
 pub use self::handle::Elector;
 use self::policy::ballot_end;
+use crate::balance::Reason;
 use crate::format::message::Body;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::Term;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::Term;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 /// Each rank's head start over the next. More than a heartbeat, the most by which two survivors can
 /// differ on when their leader fell silent, plus the time that an election takes.

@@ -8,12 +8,12 @@ use std::time::Duration;
 use flotilla_types::Moment;
 
 use super::{BALLOT_TIME, STAGGER};
+use crate::balance::Reason;
+use crate::peers::{Peer, Progress};
+use crate::raft_types::membership::{Member, ReplicaId};
 use crate::replica::election::transfer::{as_voter, has_stayed};
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::supervisor::balance::Reason;
-use crate::supervisor::peers::{Peer, Progress};
-use crate::worker::env::Env;
 
 pub fn reason_to_replace(group: Group, leader: ReplicaId, env: &Env) -> Option<Reason> {
     let is_quiet = |id: ReplicaId| env.peers.is_quiet(id.node);

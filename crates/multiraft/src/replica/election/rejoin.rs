@@ -15,16 +15,16 @@ use std::time::Duration;
 use flotilla_types::{AwaitedPeer, Error, Moment, NodeId};
 use flotilla_witness::{StrictRejoin, Suspicion, Voters};
 
+use crate::format::health::Health;
 use crate::format::message::{Body, LogOnlyMessage, Message, RejoinMessage, SurveyMessage};
 use crate::format::run::{EntryKind, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::{Group, group};
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::health::Health;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);

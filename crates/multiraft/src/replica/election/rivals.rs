@@ -8,14 +8,14 @@ use super::policy::{
 };
 use super::transfer::has_stayed;
 use super::{Election, FIRST_RETRY, STAGGER};
+use crate::balance::Reason;
 use crate::format::message::Ballot;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::Term;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
 use crate::replica::raft::Standing;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::Term;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
 
 /// A request for a vote or a pre-vote.
 #[derive(Clone, Copy)]

@@ -9,23 +9,23 @@ use flotilla_types::Moment;
 use smallvec::SmallVec;
 
 use crate::Report;
+use crate::balance::{self, Capacity, Choice, Reason, Voter, choose};
+use crate::format::health::Health;
 use crate::format::message::Body;
+use crate::peers::Progress;
+use crate::raft_types::membership::{Member, MemberRole, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
 use crate::replica::election::policy::can_elect_without;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
 use crate::replica::log_only::gap::should_yield_for_gap;
-use crate::replica::raft::membership::{Member, MemberRole, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::outbox::Outbox;
 use crate::replica::repair::stopped::should_yield_to_longer_tail;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::replication::reconfigure::is_in_the_way;
 use crate::replica::serve::conditions::{has_disk_room, is_full};
 use crate::replica::status::is_under_replicated;
-use crate::supervisor::balance::{self, Capacity, Choice, Reason, Voter, choose};
-use crate::supervisor::health::Health;
-use crate::supervisor::peers::Progress;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// And two commits more, on a node that is slow.
 const TRANSFER_TIME: Duration = Duration::from_millis(500);

@@ -4,11 +4,11 @@ use super::policy::reason_to_replace;
 use super::rivals::{Answer, Bid};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::Vote;
+use crate::raft_types::membership::ReplicaId;
 use crate::replica::Replica;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::replica::raft::membership::ReplicaId;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Replica {
     pub(in crate::replica) fn seek_leader(&mut self, env: &Env, out: &mut Outbox) {

@@ -15,13 +15,13 @@ use flotilla_types::Moment;
 use crate::StopReason;
 use crate::format::log_only::Doubt;
 use crate::format::message::{Body, LogOnlyMessage};
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
 use crate::replica::durability::Durability;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 /// Doubles with each try. A peer also speaks up by itself, once it is refilled.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);

@@ -13,11 +13,11 @@ use super::replay::READ_AGAIN_AFTER;
 use crate::Job;
 use crate::format::log_only::{LogOnly, earlier_segments};
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 #[derive(Default)]
 pub struct EarlierLog {

@@ -11,16 +11,16 @@ use std::collections::VecDeque;
 use crate::StopReason;
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::outbox::Outbox;
 use crate::replica::repair::stopped::Stopped;
 use crate::replica::replication::followers::{GapFeed, StoppedFollower};
 use crate::replica::replication::leadership::Leadership;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// The voter's side.
 #[derive(Default)]

@@ -11,20 +11,20 @@
 
 use super::earlier_log::EarlierLog;
 use crate::StopReason;
+use crate::balance::Reason;
 use crate::format::log_only::LogOnly;
 use crate::format::message::{Body, LogOnlyMessage, Message};
 use crate::format::run::{Entry, EntryKind, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
 use crate::replica::log_only::doubts::Doubts;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::followers::Lag;
 use crate::replica::replication::leadership::Leadership;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// A third voter that is up, but overloaded or stalled, usually comes back by itself.
 const PATIENCE_WITH_THIRD_UP: u32 = 3;

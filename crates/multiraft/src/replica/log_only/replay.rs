@@ -10,13 +10,13 @@ use flotilla_types::Moment;
 
 use crate::format::frame::SnapshotHeader;
 use crate::format::run::{Entry, EntryKind, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::repair::stopped::Stopped;
 use crate::replica::replication::backlog::LONG_BACKLOG;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Job, MalformedCommand, StopReason};
 
 /// For entries that a checkpoint is still writing.

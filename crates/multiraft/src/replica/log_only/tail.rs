@@ -12,14 +12,14 @@ use flotilla_shard::{Slot, SlotRange, TailSegment, View};
 
 use crate::format::log_only::encode_segment;
 use crate::format::run::{EntryKind, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::repair::stopped::Stopped;
 use crate::storage::stored_log::{PART_BYTES, Source, StoredLog};
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Job, StopReason};
 
 const MOST_READ_BYTES: usize = 4 << 20;

@@ -7,9 +7,6 @@
 //! We drive `Raft` itself, without `RawNode`, `Ready` or ticks. The caller therefore owns every
 //! timer, and the order of writing and sending, which is in `replica/durability.rs` and `replica/promise.rs`.
 
-pub mod entries;
-pub mod membership;
-pub mod numbers;
 mod operations;
 mod routine;
 mod storage;
@@ -22,13 +19,13 @@ use flotilla_types::prefetch::{Reach, prefetch};
 use raft::Raft;
 use smallvec::SmallVec;
 
-use self::entries::{Entries, EntryId, LogSpan};
-use self::membership::{Membership, ReplicaId};
-use self::numbers::{LogIndex, Term};
 use self::storage::Storage;
 use crate::format::record::Vote;
 use crate::format::run::Entry;
-use crate::replica::pool::Pool;
+use crate::raft_types::entries::{Entries, EntryId, LogSpan};
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::raft_types::pool::Pool;
 
 /// The first three fields say whom it follows, and come first so that they share a cache line.
 #[repr(C)]

@@ -8,12 +8,12 @@ use super::storage::{Storage, stand_in};
 use super::sync::APPEND_BYTES;
 use super::translate::{self, raft_id};
 use super::{Consensus, Standing};
+use crate::balance::{LeaderChanges, Reason};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::{Entry, EntryKind, Run};
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::balance::{LeaderChanges, Reason};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 
 impl Consensus {
     pub fn step(&mut self, message: Message) {

@@ -2,10 +2,10 @@
 
 use super::{Consensus, Progress, Standing};
 use crate::format::run::{Entry, EntryKind, Run};
-use crate::replica::pool::Pool;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::raft_types::pool::Pool;
 
 impl Consensus {
     /// Whether this replica leads, has applied an entry of its term, and has no change of membership

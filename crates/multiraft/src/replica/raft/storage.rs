@@ -7,8 +7,8 @@ use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, StorageError};
 
 use crate::format::run::{Entry, EntryKind};
-use crate::replica::raft::entries::Entries;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::entries::Entries;
+use crate::raft_types::numbers::LogIndex;
 
 pub struct Storage {
     /// Lent for the length of a call.

@@ -10,9 +10,9 @@ use super::storage::Storage;
 use super::translate::{self, raft_id, replica_id};
 use super::{Consensus, Progress, Standing};
 use crate::format::record::Vote;
-use crate::replica::raft::entries::Entries;
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::Entries;
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 
 /// An append ends with the entry that takes it past this size.
 pub const APPEND_BYTES: usize = 256 << 10;

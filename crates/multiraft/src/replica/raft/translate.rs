@@ -9,9 +9,9 @@ use raft::eraftpb::{
 use super::storage::stand_in;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::Run;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{MemberRole, Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{MemberRole, Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 
 pub fn raft_id(id: ReplicaId) -> u64 {
     u64::from(id.node.0) << 32 | u64::from(id.serial)

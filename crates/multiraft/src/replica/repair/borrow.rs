@@ -13,13 +13,13 @@ use flotilla_types::{BatchNo, Moment};
 use super::rescue::RESCUE_TERMS;
 use crate::format::message::{Body, LoanMessage, Message};
 use crate::format::run::{Entry, Run};
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::storage::job::Logged;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Job, LoanReport};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);

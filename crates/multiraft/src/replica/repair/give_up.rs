@@ -7,8 +7,8 @@ use flotilla_shard::ShardLosses;
 
 use crate::StopReason;
 use crate::replica::Replica;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 impl Replica {
     /// Whether it has yet to apply entries that an earlier process may have acknowledged. On a changed state they

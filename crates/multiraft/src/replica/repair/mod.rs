@@ -10,12 +10,12 @@ mod split;
 pub mod stopped;
 
 use super::Replica;
-use super::raft::membership::ReplicaId;
-use super::raft::numbers::Term;
 use crate::ReplicaOrder;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::Term;
+use crate::replica::env::Env;
 use crate::replica::group::group;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 impl Replica {
     pub(super) fn obey(&mut self, order: ReplicaOrder, env: &Env, out: &mut Outbox) {

@@ -18,14 +18,14 @@
 
 use flotilla_types::Incarnation;
 
+use crate::balance::Reason;
 use crate::format::message::{Body, Message, RejoinMessage, ScrubMessage, SurveyMessage};
+use crate::raft_types::membership::ReplicaId;
+use crate::replica::env::Env;
 use crate::replica::group::group;
+use crate::replica::outbox::Outbox;
 use crate::replica::participation::Participation;
-use crate::replica::raft::membership::ReplicaId;
 use crate::replica::{Replica, answer_absent};
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Replica {
     /// Call after recovery, and whenever the membership changes.

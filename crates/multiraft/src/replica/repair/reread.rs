@@ -17,11 +17,11 @@ use flotilla_types::Moment;
 use super::scrub::Digested;
 use crate::format::message::{Body, ScrubMessage};
 use crate::format::run::EntryKind;
+use crate::raft_types::membership::ReplicaId;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::log_only::gap::Gap;
-use crate::replica::raft::membership::ReplicaId;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 use crate::{Job, StopReason};
 
 /// Time for a leader to promise a snapshot. It doubles each time that the read fails.

@@ -16,15 +16,15 @@ use flotilla_types::ShardId;
 
 use crate::HighWater;
 use crate::format::run::EntryKind;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
 use crate::replica::chores::max_ages::max_ages_to_take;
+use crate::replica::env::Env;
 use crate::replica::group::group;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::outbox::Outbox;
 use crate::storage::unsafe_recovery::AFRESH_TERMS;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// How far each count leaps.
 struct Leap {

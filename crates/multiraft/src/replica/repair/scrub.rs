@@ -11,15 +11,15 @@ use flotilla_shard::{EngineError, Shard, SnapshotReader};
 use flotilla_types::{Moment, ShardId};
 
 use crate::Job;
+use crate::balance::Reason;
 use crate::format::message::{Body, ScrubMessage};
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::{Group, group};
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::reconfigure::is_placed;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// Together, at most 8 MiB a second.
 const STEP_INTERVAL: Duration = Duration::from_millis(125);

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 impl Replica {
     /// Returns whether `message` shows a split.

@@ -13,20 +13,20 @@
 use flotilla_types::{BatchNo, NodeId};
 
 use crate::StopReason;
+use crate::balance::Reason;
 use crate::format::log_only::LogOnly;
 use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::{LogIndex, Term};
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
 use crate::replica::log_only::earlier_log::EarlierLog;
 use crate::replica::log_only::gap::Gap;
 use crate::replica::log_only::replay::Replay;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::leadership::Leadership;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 pub struct Stopped {
     pub reason: StopReason,

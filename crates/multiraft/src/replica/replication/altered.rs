@@ -9,13 +9,13 @@ use flotilla_shard::View;
 use flotilla_types::BatchNo;
 
 use super::followers::Lag;
+use crate::balance::Reason;
 use crate::format::message::{Body, Message};
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
+use crate::replica::outbox::Outbox;
 use crate::storage::job::Logged;
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Job, Memory, StopReason};
 
 impl Replica {

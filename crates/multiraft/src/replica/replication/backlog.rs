@@ -9,11 +9,11 @@ use super::followers::StoppedFollower;
 use crate::StopReason;
 use crate::format::log_only::LogOnly;
 use crate::format::message::Body;
+use crate::raft_types::membership::ReplicaId;
 use crate::replica::Replica;
-use crate::replica::raft::membership::ReplicaId;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::serve::requests::MAX_UNAPPLIED;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// With so many committed entries behind a read, a replica would be slow to answer if it led.
 pub const LONG_BACKLOG: u64 = 1024;

@@ -9,17 +9,17 @@ use smallvec::SmallVec;
 use crate::format::message::{Body, Message};
 use crate::format::multi_append::{Address, Append, Recipient, SharedAppend};
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::replica::env::Env;
 use crate::replica::group::group;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::replication::followers::streaming::may_send_entries;
 use crate::replica::serve::conditions::Conditions;
 use crate::replica::time::has_outlived_its_window;
 use crate::replica::{Event, Replica};
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Channel, Operation, Request, Ticket};
 
 #[must_use]

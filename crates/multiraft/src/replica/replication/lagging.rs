@@ -17,12 +17,12 @@ use crate::format::frame::SnapshotHeader;
 use crate::format::message::Message;
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 /// How long a snapshot waits for a follower that has fallen silent. It keeps its state's files meanwhile.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(10);

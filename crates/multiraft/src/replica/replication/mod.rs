@@ -17,12 +17,12 @@ use super::Replica;
 use crate::Channel;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
 use crate::replica::replication::followers::streaming::takes_entries;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Replica {
     /// An append or a ping.

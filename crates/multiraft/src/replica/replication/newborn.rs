@@ -10,11 +10,11 @@ use flotilla_types::Awake;
 use super::followers::Lag;
 use super::leadership::Leadership;
 use crate::format::run::EntryKind;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 
 /// One for each learner that may have yet to be made.
 #[derive(Default)]

@@ -13,13 +13,13 @@ use super::leadership::Leadership;
 use super::standby::{self, is_standby};
 use crate::format::frame::Urgency;
 use crate::format::run::EntryKind;
+use crate::raft_types::membership::{Member, MemberRole, Membership, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
 use crate::replica::log_only::doubts::Doubts;
-use crate::replica::raft::membership::{Member, MemberRole, Membership, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 pub struct Reconfiguration {
     /// The members may differ from what the map asks for.

@@ -7,12 +7,12 @@
 use flotilla_types::NodeId;
 
 use crate::format::message::{Body, Message};
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::role::Role;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Replica {
     /// Writes its items for those `peers` that it shares its group with. Returns whether it has questions

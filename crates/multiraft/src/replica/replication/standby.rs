@@ -10,10 +10,10 @@ use flotilla_types::{Moment, NodeId};
 
 use super::leadership::Leadership;
 use crate::Report;
+use crate::raft_types::membership::Member;
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::Member;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
 
 /// The map records a far copy as behind from the first of these on, until it is within the second again.
 const BEHIND_AFTER: Duration = Duration::from_secs(5);

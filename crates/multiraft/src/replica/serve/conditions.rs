@@ -4,12 +4,12 @@ use flotilla_shard::{Command, FAR_AHEAD, Shard};
 use flotilla_types::{Error, FormatVersion, Limit, ShardId, limits};
 
 use crate::format::frame::Heartbeat;
+use crate::raft_types::membership::Member;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::Member;
+use crate::replica::outbox::Outbox;
+use crate::replica::ration::Ration;
 use crate::replica::time::WallBounds;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
-use crate::worker::ration::Ration;
 
 /// What the members' clocks and disks mean for the writes that a shard takes in one turn.
 #[derive(Clone, Copy)]
@@ -74,7 +74,7 @@ impl Conditions {
 }
 
 /// Whether the nodes that a write needs can log it. Large writes are refused first, and at the stop each shard keeps
-/// a [trickle](crate::worker::trickle). So none of those nodes becomes congested, which would stop all its shards.
+/// a [trickle](crate::replica::trickle). So none of those nodes becomes congested, which would stop all its shards.
 #[inline]
 fn has_log_room(
     group: Group,

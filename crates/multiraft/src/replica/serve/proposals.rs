@@ -4,7 +4,7 @@ use flotilla_types::Moment;
 use smallvec::SmallVec;
 
 use crate::Ticket;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
 
 #[derive(Clone, Copy)]
 pub struct Proposal {

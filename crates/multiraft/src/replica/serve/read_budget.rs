@@ -2,7 +2,7 @@
 //!
 //! A command's size says nothing of it: 100 bytes can guard 15 MiB.
 
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::numbers::LogIndex;
 
 /// About a second's reading.
 const BUDGET_MIB: u32 = 512;

@@ -11,8 +11,8 @@ use flotilla_types::{Error, Limit, Moment, Query};
 use smallvec::SmallVec;
 
 use crate::Ticket;
-use crate::replica::raft::membership::{Member, Membership, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::membership::{Member, Membership, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
 
 /// Beyond this, one shard's further reads are refused as overloaded.
 const MAX_PENDING: usize = 8192;

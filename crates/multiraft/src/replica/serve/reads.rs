@@ -4,12 +4,12 @@ use flotilla_shard::Read;
 use flotilla_types::Query;
 
 use crate::format::message::{Body, Message};
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::promise::{self, Sender};
-use crate::replica::raft::numbers::LogIndex;
 use crate::replica::replication::leadership::Leadership;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Reply, Ticket};
 
 impl Replica {

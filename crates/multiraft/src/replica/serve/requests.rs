@@ -13,18 +13,18 @@ use smallvec::SmallVec;
 use super::proposals::Proposal;
 use super::read_index::ClientRead;
 use super::waiting::PARK_TIME;
+use crate::balance::Reason;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
 use crate::replica::election::policy::is_leader_overdue;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::raft::Standing;
-use crate::replica::raft::numbers::LogIndex;
 use crate::replica::replication::leadership::Leadership;
 use crate::replica::serve::conditions::{
     Conditions, has_disk_room, has_spent_half_of_reserve, judged_by_majority,
 };
 use crate::replica::time::{WallBounds, has_outlived_its_window};
-use crate::supervisor::balance::Reason;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 use crate::{Job, Operation, Request};
 
 /// A write that has waited this long for reads, its own or other writes', is refused. So none waits much

@@ -16,10 +16,10 @@ use flotilla_types::{RequestId, Written};
 use super::proposals::Proposal;
 use super::requests::MAX_UNAPPLIED;
 use crate::format::run::EntryKind;
+use crate::raft_types::numbers::LogIndex;
 use crate::replica::Replica;
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::{Operation, Reply, Request};
 
 /// An id that is dated this close to the present is taken to be new, unless it has just been seen.

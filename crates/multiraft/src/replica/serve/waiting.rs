@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_types::{Error, Limit, Moment};
 
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 use crate::{Operation, Request};
 
 pub const PARK_TIME: Duration = Duration::from_secs(1);

@@ -25,8 +25,8 @@ use crate::format::message::{Body, Message};
 use crate::format::multi_append::Append;
 use crate::format::parts::Parts;
 use crate::format::piece::{MAX_JOINED_BYTES, Piece};
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::numbers::Term;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::numbers::Term;
 use crate::{Config, Map, WorkerCount};
 
 /// More than a message adds to its entries.

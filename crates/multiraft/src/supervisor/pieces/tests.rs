@@ -2,9 +2,9 @@ use super::*;
 use crate::format::piece::Joiner;
 use crate::format::run::{Entry, EntryKind};
 use crate::format::sections;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 
 const LARGE: usize = 100_000;
 const PING: Body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::FIRST };

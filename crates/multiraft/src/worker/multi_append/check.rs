@@ -9,9 +9,9 @@ use flotilla_types::{NodeId, ShardId};
 use crate::Channel;
 use crate::format::division::Stripes;
 use crate::format::multi_append::{Address, Append, Number, READS, open_appends};
-use crate::replica::raft::entries::EntryId;
+use crate::raft_types::entries::EntryId;
+use crate::replica::env::Env;
 use crate::replica::{Event, Need, Outcome, Step};
-use crate::worker::env::Env;
 use crate::worker::replicas::{Replicas, for_each_prefetched};
 
 /// Room is made for this many of a list's items at once.
@@ -187,10 +187,10 @@ mod tests {
     use crate::format::multi_append::{APPENDS, begin_appends};
     use crate::format::parts::Parts;
     use crate::format::run::{Entry, EntryKind, Run};
+    use crate::raft_types::numbers::{LogIndex, Term};
     use crate::replica::Replica;
-    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::replica::outbox::Outbox;
     use crate::replica::tests::{empty_host, three_voters};
-    use crate::worker::outbox::Outbox;
 
     const LEADER: NodeId = NodeId(2);
     /// This node has no replica of it, so its appends are refused.

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use crate::format::multi_append::{Recipient, SharedAppend};
 use crate::format::parts::share;
+use crate::peers::Peers;
 use crate::replica::Sent;
-use crate::supervisor::peers::Peers;
 
 /// A worker of a peer.
 pub type Destination = (NodeId, u8);
@@ -76,8 +76,8 @@ mod tests {
 
     use super::*;
     use crate::format::run::Run;
-    use crate::replica::raft::membership::ReplicaId;
-    use crate::replica::raft::numbers::Term;
+    use crate::raft_types::membership::ReplicaId;
+    use crate::raft_types::numbers::Term;
 
     #[test]
     fn a_node_is_sent_and_acknowledges_only_the_appends_that_name_it() {

@@ -8,11 +8,11 @@ use super::check::{List, Verdict, check};
 use crate::format::multi_append::{
     ACKNOWLEDGED, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, READS,
 };
+use crate::raft_types::entries::EntryId;
 use crate::replica::Step;
+use crate::replica::env::Env;
 use crate::replica::promise::list_reply_waits_for_batch;
-use crate::replica::raft::entries::EntryId;
 use crate::supervisor::link::Link;
-use crate::worker::env::Env;
 use crate::worker::replicas::Replicas;
 use crate::{Channel, Map};
 

@@ -19,9 +19,9 @@ use crate::format::multi_append::{
     begin_appends,
 };
 use crate::format::parts::Parts;
-use crate::replica::raft::numbers::Term;
+use crate::raft_types::numbers::Term;
+use crate::replica::env::Env;
 use crate::replica::{Event, Need, Sent, Step};
-use crate::worker::env::Env;
 use crate::worker::replicas::{Replicas, for_each_prefetched};
 use crate::{Channel, Map, Operation, Request};
 
@@ -389,8 +389,8 @@ mod tests {
     use crate::format::multi_append::Append;
     use crate::format::run::{Entry, EntryKind, Run};
     use crate::format::sections;
-    use crate::replica::raft::entries::EntryId;
-    use crate::replica::raft::numbers::{LogIndex, Term};
+    use crate::raft_types::entries::EntryId;
+    use crate::raft_types::numbers::{LogIndex, Term};
 
     const ADDRESS: Address =
         Address { shard: ShardId(0), leader_serial: 1, follower_serial: 2, term: Term(2) };

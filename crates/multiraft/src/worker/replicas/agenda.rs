@@ -8,7 +8,7 @@ use flotilla_types::{BatchNo, Moment, ShardId};
 use super::saving::Changes;
 use super::seat::Seat;
 use crate::replica::SavedProgress;
-use crate::worker::env::Env;
+use crate::replica::env::Env;
 
 /// Timers fall on this grid, so that many groups share a turn.
 const TIMER_GRID_MICROS: u64 = 5000;

@@ -11,10 +11,10 @@ use crate::Channel;
 use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
-use crate::replica::raft::membership::Membership;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::membership::Membership;
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::{Event, Replica};
-use crate::worker::env::Env;
 
 /// No replica up to `serial` may return here.
 #[derive(Clone, Copy)]

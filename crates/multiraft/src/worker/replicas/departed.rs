@@ -14,7 +14,7 @@ use flotilla_types::{Moment, ShardId};
 
 use super::Replicas;
 use crate::replica::Replica;
-use crate::worker::env::Env;
+use crate::replica::env::Env;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 

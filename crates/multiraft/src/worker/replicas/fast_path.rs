@@ -5,10 +5,10 @@ use flotilla_types::ShardId;
 use super::prefetch::for_each_read_prefetched;
 use super::{NO_EVENT, Replicas, for_each_prefetched};
 use crate::Request;
-use crate::replica::raft::numbers::Term;
+use crate::raft_types::numbers::Term;
+use crate::replica::env::Env;
+use crate::replica::outbox::Outbox;
 use crate::replica::{Event, Need, Outcome, Replica, Step};
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Replicas {
     #[inline]

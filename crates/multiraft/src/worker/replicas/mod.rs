@@ -30,10 +30,10 @@ use self::saving::Changes;
 use self::table::Table;
 use crate::format::division::Stripes;
 use crate::format::message::{Body, Message};
+use crate::replica::env::{Env, Review};
 use crate::replica::invariants::{self, Pledged};
+use crate::replica::outbox::Outbox;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
-use crate::worker::env::{Env, Review};
-use crate::worker::outbox::Outbox;
 use crate::{Channel, Map, ReplicaOrder};
 
 /// In `visits`, for a visit with no event.
@@ -334,8 +334,8 @@ fn turn_away(shard: ShardId, event: Event, env: &Env, out: &mut Outbox) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::replica::raft::membership::ReplicaId;
-    use crate::replica::raft::numbers::Term;
+    use crate::raft_types::membership::ReplicaId;
+    use crate::raft_types::numbers::Term;
 
     #[test]
     fn a_message_that_is_not_understood_costs_no_other_and_causes_a_resync() {

@@ -14,7 +14,7 @@ use super::Replicas;
 use super::table::Table;
 use crate::Request;
 use crate::replica::Need;
-use crate::worker::env::Env;
+use crate::replica::env::Env;
 
 const GROUP: usize = 32;
 

@@ -3,8 +3,8 @@
 use flotilla_types::NodeId;
 
 use super::{NO_EVENT, Replicas, for_each_prefetched};
+use crate::replica::env::{Env, Review};
 use crate::replica::{Need, Outcome};
-use crate::worker::env::{Env, Review};
 
 #[derive(Default)]
 pub struct Resync {

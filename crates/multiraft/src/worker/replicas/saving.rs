@@ -9,8 +9,8 @@ use flotilla_types::{BatchNo, Moment, ShardId};
 use super::{NO_EVENT, Replicas, for_each_prefetched};
 use crate::format::record::Saved;
 use crate::replica::Need;
+use crate::replica::env::Env;
 use crate::supervisor::checkpoint::Stride;
-use crate::worker::env::Env;
 
 /// One list for all of a worker's replicas would be fresh memory, whose faults would fall in one turn.
 const REPLICAS_PER_PART: usize = 64;

@@ -11,9 +11,9 @@ use flotilla_types::Awake;
 
 use crate::StopReason;
 use crate::catch_up::Kind;
-use crate::replica::raft::entries::EntryId;
-use crate::replica::raft::membership::ReplicaId;
-use crate::replica::raft::numbers::LogIndex;
+use crate::raft_types::entries::EntryId;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::numbers::LogIndex;
 
 #[derive(Default)]
 #[repr(C)]
@@ -235,7 +235,7 @@ mod tests {
     use flotilla_types::NodeId;
 
     use super::*;
-    use crate::replica::raft::numbers::Term;
+    use crate::raft_types::numbers::Term;
 
     const A: ReplicaId = ReplicaId { node: NodeId(2), serial: 2 };
     /// The replica that replaces `A` on the same node.

@@ -4,11 +4,11 @@ use super::{Followers, Lag};
 use crate::catch_up::{Need, Notice, Source};
 use crate::format::frame::Urgency;
 use crate::format::run::Run;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::replica::outbox::Outbox;
 
 /// Only for estimating the time left.
 const TYPICAL_ENTRY_BYTES: u64 = 200;

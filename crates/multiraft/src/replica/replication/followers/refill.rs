@@ -10,11 +10,11 @@ use crate::StopReason;
 use crate::catch_up::{Need, Notice};
 use crate::format::frame::Urgency;
 use crate::format::message::{Body, LogOnlyMessage};
+use crate::raft_types::membership::ReplicaId;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::ReplicaId;
+use crate::replica::outbox::Outbox;
 use crate::replica::replication::followers::needs::need_of;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 /// A follower that has taken nothing of what was sent for this long has missed some of it.
 const RESEND_AFTER: Duration = Duration::from_secs(5);

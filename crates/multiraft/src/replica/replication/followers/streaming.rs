@@ -1,14 +1,14 @@
 //! Which followers are sent entries as they are proposed, and how far they have come.
 
 use super::{Followers, Lag};
+use crate::format::health::Health;
+use crate::peers::Progress;
+use crate::raft_types::membership::{Member, ReplicaId};
+use crate::raft_types::numbers::LogIndex;
+use crate::replica::env::Env;
 use crate::replica::group::Group;
-use crate::replica::raft::membership::{Member, ReplicaId};
-use crate::replica::raft::numbers::LogIndex;
+use crate::replica::outbox::Outbox;
 use crate::replica::serve::conditions::has_disk_room;
-use crate::supervisor::health::Health;
-use crate::supervisor::peers::Progress;
-use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
 
 impl Followers {
     /// How far every follower in touch has the committed log.

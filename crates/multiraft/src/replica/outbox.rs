@@ -10,11 +10,11 @@ use crate::catch_up::Notice;
 use crate::format::batch::Records;
 use crate::format::frame::Urgency;
 use crate::format::message::ReplicaStatus;
+use crate::raft_types::membership::ReplicaId;
+use crate::raft_types::pool::Pool;
 use crate::replica::LastWrites;
-use crate::replica::pool::Pool;
-use crate::replica::raft::membership::ReplicaId;
+use crate::replica::trickle::Trickle;
 use crate::subscribe::registry::Registry;
-use crate::worker::trickle::Trickle;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ pub struct Spent {
     pub list_bytes: usize,
     /// What this turn's commands have added to the shards' buffers.
     pub applied_bytes: usize,
-    /// What this turn's writes have taken of the [ration](crate::worker::ration).
+    /// What this turn's writes have taken of the [ration](crate::replica::ration).
     pub rationed_bytes: usize,
     /// The entries that this turn has searched for first attempts without finding one.
     pub vain_comparisons: u64,

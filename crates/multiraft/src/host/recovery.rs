@@ -11,15 +11,15 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
-use super::replay::{Replay, Replays};
 use crate::ProvenDate;
 use crate::format::batch::holds_records;
 use crate::format::record::{
     CHECKPOINTED, LENDERS_KEY, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
 };
 use crate::format::sections;
-use crate::replica::raft::membership::ReplicaId;
+use crate::raft_types::membership::ReplicaId;
 use crate::replica::{EarlierLog, Replica};
+use crate::storage::replay::{Replay, Replays};
 use crate::supervisor::checkpoint::Checkpointer;
 use crate::supervisor::retention::{Lenders, Retention};
 use crate::supervisor::syncs::Syncs;

@@ -12,9 +12,9 @@ use std::time::Duration;
 use flotilla_shard::Command;
 use flotilla_types::{Moment, ShardId};
 
-use super::env::Env;
 use crate::Map;
 use crate::admission::OVERHEAD_BYTES;
+use crate::replica::env::Env;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// Of a checkpoint, in each period and for all of a node's leaders. The room is half of one.

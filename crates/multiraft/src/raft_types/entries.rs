@@ -18,8 +18,8 @@ use flotilla_types::prefetch::{prefetch, prefetch_end};
 use smallvec::{SmallVec, smallvec};
 
 use crate::format::run::{Entry, Run};
-use crate::replica::pool::Pool;
-use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::raft_types::numbers::{LogIndex, Term};
+use crate::raft_types::pool::Pool;
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
 pub const MAX_MARKS: usize = 48;

@@ -10,12 +10,12 @@ use flotilla_types::{
     BatchNo, Epoch, EpochStart, FormatVersion, Moment, NodeId, ShardId, Steady, Unpaused, WallTime,
 };
 
+use crate::balance::{Reason, TransferBudget};
 use crate::format::frame::Heartbeat;
-use crate::replica::raft::entries::LogSpan;
-use crate::replica::raft::membership::Member;
-use crate::supervisor::balance::{Reason, TransferBudget};
-use crate::supervisor::health::Health;
-use crate::supervisor::peers::{Peers, Progress};
+use crate::format::health::Health;
+use crate::peers::{Peers, Progress};
+use crate::raft_types::entries::LogSpan;
+use crate::raft_types::membership::Member;
 use crate::{Config, Identity, ProvenDate, Suspicion};
 
 /// Fixed for the turn, whatever other workers and the supervisor do meanwhile.
@@ -89,7 +89,7 @@ pub struct Facts {
     pub backlogged: bool,
     /// The largest append with which it may still open a term, if the node is congested.
     pub log_reserve_bytes: usize,
-    /// What is left of the [ration](crate::worker::ration).
+    /// What is left of the [ration](crate::replica::ration).
     pub ration_bytes: usize,
     /// Nothing is applied until a checkpoint has taken some. A short entry can store a great deal.
     pub buffers_full: bool,
