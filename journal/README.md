@@ -218,6 +218,21 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [What hundreds of clients cost, at both ends](decisions/thrifty-clients.md) | A full node asks its clients to gather calls, and idle links are pinged seldom | |
 | [Failures at the peak, on four small nodes](runs/the-peak-on-one-machine.md) | None: measured | |
 | [The shapes, with calls as rows](runs/shapes-with-rows.md) | None: measured | |
+| [Watches that resume](decisions/watches-that-resume.md) | Memory keeps the latest deletes, and a header says which names have had TTLs, so a failover sends only the difference | |
+| [Fair shares by user](decisions/fair-shares.md) | A user has a share of the budget, and a window of bytes inside the host while others call too | Only a share; refusals beyond a window; a rate with feedback: on paper |
+| [Users live in the map](decisions/users-in-the-map.md) | Users are part of the map, a revoked name stays revoked, and backups hold none | Keys in the directory's shard; a partition; signed tokens: on paper |
+| [The audit log](decisions/audit-log.md) | Three rings of files on the node that took the call, filled from the schema | The ordinary log; a partition; a user in each command: on paper |
+| [Slow requests](decisions/slow-requests.md) | Notes for the first 16 calls of a part, and stages worked out afterwards | A ring of recent calls; stamps on every entry: on paper |
+| [Rounds in phases](decisions/rounds-in-phases.md) | Where a small call's 20 µs went, beside a bare server's 10, and what took it to 14 | |
+| [TLS records in place](decisions/records-in-place.md) | rustls makes the handshake and the keys, and our own code frames the records | |
+| [Two threads on two cores](decisions/two-threads-on-two-cores.md) | Too many threads made the tail. One rule for rounds; holding replies lost. It supersedes [pacing](decisions/pacing.md) | |
+| [Parked followers](decisions/parked-followers.md) | Followers stay as they are, since parking gains a fiftieth at the peak and lengthens a failover | Dense rows and an arena for followers: built, and kept as [a patch](decisions/parked-followers.patch). Parked leaders: not built |
+| [The loop with many callers](decisions/reads-in-step.md) | Reads are fetched a step at a time, over a buffer index of one array. It has the loop's profile in each shape, and the tail of large nodes | Fetching a write's cell early: no gain. A WAL with no copy, direct writes and one confirmer: not built |
+| [What the engine costs](decisions/what-the-engine-costs.md) | A wrong number, the floor, records that will expire, which rows to cache, and the windows that real nodes missed | |
+| [A large store](runs/a-large-store.md) | 80 million messages on a real node: reads, a purge, backups and disk | |
+| [Peers that return together share one reading of the WAL](decisions/convoys.md) | A scan for each peer, which may ride with another | |
+| [One measure of slowness](decisions/one-measure-of-slowness.md) | Tried in four variants, and not kept: 5 to 10 stories failed | |
+| [Failures at the peak again](runs/the-peak-again.md) | Twelve nodes, `fleet`, a flood and 1,000 nodes, and the questions for separate machines | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.

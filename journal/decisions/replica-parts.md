@@ -61,3 +61,9 @@ The review wanted typed mutations in place of the two applications that the shar
 
 A stream's terms did not get them. They live in the key `config`, which is an ordinary key: backups, imports, feeds and scans carry it as text, and a stream that is copied in that way must keep its rules. So the shard has to read that text for as long as it is the carrier, and a typed mutation would only be a second way to say the same thing, which the two could then contradict.
 Giving the value a binary form would break the gateways of release 0.3 and every exported file, and gain users nothing. The parser stays in a file of its own, `shard/stream_terms.rs`, and one test pins the gateway's bytes. This was weighed on paper.
+
+## Clocks and imports
+
+The steady, awake and unpaused clocks now have types of their own, beside `Moment`. The compiler found one place that took an awake time for a monotonic one, when a link comes up. It errs toward an earlier time, which is the safe side there, so it is now written as a conversion with that reason.
+
+`Env`, `Outbox` and what they need moved below the replica, and the plain types of a group's state below the formats. Imports that point at a higher layer fell from 122 to 19. Most of those that are left are the notices of a catch-up.
