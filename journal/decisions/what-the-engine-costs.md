@@ -53,7 +53,7 @@ But nothing needs to be learned, since the rules are known. Each checkpoint now 
 | `fleet` | 2.03 to **1.54** | | Within the noise | 2.3 to 2.7 |
 
 The price is in the last column, since a room's few live records stay in as many runs. **On real nodes it was higher than here.** `chat-steady` at 130,000 writes/s leaves its rows only 190 MB, so busier rooms miss. From 100 to 150 s, compaction took 1.9 µs a write
-where it had taken 3.9, but a lookup took 2.4 reads where it had taken 1.8. So lookups may now pay for merging such runs with each other, as they may for any others. At the usual price they seldom do, since the two costs are about equal.
+where it had taken 3.9, but a lookup took 2.4 reads where it had taken 1.8. So lookups may now pay for merging such runs with each other, as they may for any others. **A wrong guess:** I expected them to do so seldom. From 130 s on they bring compaction back to 4.1 µs, against 4.3 before any of this, and reads about back to what they were. So with so small a cache, only the first two minutes gain.
 
 | Option | Verdict |
 |---|---|
@@ -154,7 +154,14 @@ That was not traced. At 134 s the allocator's thread evicted 127,000 rows at onc
 
 `chat` at 200,000 writes/s, in memory and for a minute, cost 25.4 µs against 25.7. Its checkpoints take 4.0 and its compaction 0.8 in both builds, since it expires nothing. **So `chat` gained nothing.**
 
-Not shown: that either shape now holds its windows alone on a disk, or for an hour.
+A second run had all the changes, and those made to the front end and the loops meanwhile.
+
+- `fleet` had the disk to itself, and 200 clients without TLS, at 48,000 writes/s for 165 s from a cold start. It missed its first four windows, and then held 13, with 12 to 20 ms. No call failed.
+  By the end lookups were down to 0.13 for a write, with 0.28 reads, and still falling. They took 10.7 µs, checkpoints 2.8 and compaction 1.3, so **the engine takes 15 µs where 10 were wanted.**
+- `chat-steady`, in memory for 225 s, missed one window of 23, with 55 ms. That was again at 111 to 114 s, when the loops take a sixth more.
+- A node with [the metadata of 3.5 TB](bookkeeping.md), in memory, served 99,917 of 100,000 writes/s with no failed call. It took 28.4 µs a write against a small store's 25.1, which is within the 15% wanted. **It opened in 4.8 s, where 3 were wanted.**
+
+Not shown: `chat-steady` alone on a disk, or either shape for an hour.
 
 ## Not built
 
