@@ -60,3 +60,9 @@ A shard's size is the median of its three replicas' estimates, garbage included.
 
 - Followers' load is not measured. It follows bytes closely in `chat`, but need not.
 - A join or a repair still goes by the typical size, and is put right by the next round.
+
+## Weights on real nodes, and full disks
+
+Nine nodes in three racks with 700 shards were restarted one by one with weights 1, 2 and 4, in one run of `49e1cbe3` with data in memory. They ended with 100, 200 and 400 replicas, and stored 97 to 106% of their shares. `chat` at 10,000 writes/s held before, straight after the last restart, and at the end. No load ran during the restarts themselves.
+
+An attack found that an exchange could send its light shard to a disk that was past its reserve, where the move stuck for 74 s. Such a disk now takes nothing back. My first fix also let takers pass their number of replicas instead, and the property test then found plans that never came to rest.

@@ -42,6 +42,18 @@ One run: nine home nodes and three far ones, 60 ms apart, with 40,000 nearly emp
 
 The medians are well under the round trip, but that run cannot say what a standby costs, since the far nodes took their time from the same cores. In the simulator no write waits for the far link.
 
+A second run, of `49e1cbe3`, had the same shape on 14 cores of its own, with `chat` at 10,000 writes/s, data in memory, and builds running on the other cores. Each load lasted 10 s, and none had an error or a wrong answer.
+
+| What | Result |
+|---|---|
+| A write's p50 and p99: no standby; with one; link cut; a home node dead | 2.1 and 5.7 ms; 2.2 and 5.2; 1.9 and 6.1; 3.3 and 11.5 |
+| Making all 40,000 far copies | 9 s |
+| From killing home to the first write after `promote` | 28.4 s, against a target of 30 |
+| Acknowledged writes lost | 9 of 1,559, the oldest from 22 ms before the cut |
+| The bound that `promote` printed | 9 s. In a healthy cluster it was 7 s |
+
+The relay between the regions was one Python thread, so no higher rate was tried. The writes beside the promotion were a few hundred a second.
+
 ## Limits
 
 - A far node that has rebooted waits for every home voter of a shard before it trusts its copy.

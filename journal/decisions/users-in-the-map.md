@@ -38,3 +38,10 @@ Passes were a list, searched for each new connection, and compared pair by pair 
 ## What is left
 
 A node that was down during a revocation serves the old users from its restart until it has fetched the map. Refusing all calls until then would make a restart need another node.
+
+## A node that was given up let a revoked user in
+
+An attack found that a node which `recover` had removed, and which then started again, kept its old users for ever and forwarded their calls under its node's certificate. Leaders took its earlier name on every shard that had not been rescued, so a revoked token overwrote 19 of 24 rooms.
+A call from a node must now carry the present name, unless the only name is the one that finalizing gave. The same script was then refused in every room.
+
+Two finds stay open. A node that starts on an old copy of its disk goes by that copy's users for 0.2 to 0.4 s, which the manual now says. And while the directory's leader has just frozen, a revocation through one or two addresses times out, since the node that takes it waits 10 s for the silent one and does not ask the others again.
