@@ -233,6 +233,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Peers that return together share one reading of the WAL](decisions/convoys.md) | A scan for each peer, which may ride with another | |
 | [One measure of slowness](decisions/one-measure-of-slowness.md) | Tried in four variants, and not kept: 5 to 10 stories failed | |
 | [Failures at the peak again](runs/the-peak-again.md) | Twelve nodes, `fleet`, a flood and 1,000 nodes, and the questions for separate machines | |
+| [The shapes, on two threads](runs/shapes-on-two-threads.md) | None: measured | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
