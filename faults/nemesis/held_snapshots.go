@@ -10,7 +10,7 @@ import (
 	"flotilla/faults/history"
 )
 
-// restoreHeldSnapshots takes a set of snapshots as docs/operating/recovery.md says, while a node is eager to join and
+// restoreHeldSnapshots takes a set of snapshots as docs/operating/snapshots.md says, while a node is eager to join and
 // others crash. No replica may move until the release. The cluster then grows, is purged, and goes back to the set,
 // which `recover --snapshots` must accept. As in restoreAll, the recorded clients stop at the first snapshot.
 func restoreHeldSnapshots(t *turn) {

@@ -19,7 +19,7 @@ import (
 )
 
 // restoreAll puts every node, or all but one, back to snapshots of different moments, and then does as
-// docs/operating/recovery.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
+// docs/operating/snapshots.md tells an operator to. Only what was acknowledged before the first snapshot must be kept,
 // so the recorded clients stop at that instant, and others that nobody records carry on.
 func restoreAll(t *turn) {
 	members := t.Cluster.Members

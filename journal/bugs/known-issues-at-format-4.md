@@ -12,7 +12,7 @@ that are still open, under the same ids. Tests are named here as they were then.
 - `forgotten-recovery`: **Under a wrong clock, a recovery that forgets an earlier one can undo a raise.** If the directory is recovered again from nodes that all missed its last recovery, only the date where `recover` is run puts the new map after the forgotten one. If that date is no later than the first, the map's versions can be used twice, or the forgotten map can win. Nodes that return can then keep a different map, in which a lost node is still a member. Their shards can [take the older maximum ages](recovered-directory-shortened-ages.md#a-recovery-that-forgets-an-earlier-one), and expire records under an age that had been raised. If two runs overlap, the one with the later date can also put the map that it had read over the other's, even with clocks that are right. Run one `recover` at a time, check the clock first, and start a node that saw the last one. Tests: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`, `max_ages::nor_does_one_that_began_later_but_read_the_same_map`.
 - `emptied-seeds`: **Emptied seeds that no member can reach accept `init`.** If every node in their `--join` has lost its disk and the rest are off, it founds a second cluster, in which the old keys are absent. [They cannot tell](../decisions/what-no-node-can-know.md#emptied-seeds-that-no-member-can-reach). Run `init` only at a first start, and name seeds in several racks. Test: `one_cluster::seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing`.
 - `bad-memory`: **Bad memory gives wrong answers until the scrub.** A replica whose data was altered in memory serves it whenever it leads, for up to `scrub_interval`, and [no fix keeps the 5 s](bad-memory-answers-wrongly.md). Use ECC memory. Test: `recover::a_replica_whose_memory_has_altered_a_record_does_not_serve_it`.
-- `second-restore`: **A second restore can hand out positions again.** Two restores of one backup, or two recoveries from the same copies, are ordered only by the date. If a clock is wrong, or the first took over 8,000 writes/s in one shard (each step of a batch counts), was recovered or still runs, a stale guard can pass. Give the second an [`--epoch`](../../docs/operating/recovery.md#epochs). Test: `a_later_recovery_from_the_same_copies_begins_above_an_earlier_one_whatever_the_clocks_say`.
+- `second-restore`: **A second restore can hand out positions again.** Two restores of one backup, or two recoveries from the same copies, are ordered only by the date. If a clock is wrong, or the first took over 8,000 writes/s in one shard (each step of a batch counts), was recovered or still runs, a stale guard can pass. Give the second an [`--epoch`](../../docs/internals/numbers.md#epochs). Test: `a_later_recovery_from_the_same_copies_begins_above_an_earlier_one_whatever_the_clocks_say`.
 - `recovery-undoes-shortening`: **A recovery can undo a shortening of a maximum age.** Once the directory has been recovered and any change of rules has been tried, a shard that comes back with rules from before [gives the whole cluster its longer ages](recovered-directory-shortened-ages.md#what-stays-open). It may have been rescued from an old copy, or have missed a shortening that timed out. No record is lost, but some are kept for too long. Check the rules when every shard is back, and set them again. Test: `max_ages::a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening`.
 - `removed-rules-pile-up`: **Removed rules for maximum ages pile up.** Every shard stores each rule that was raised or removed after it could expire something, until a shorter one covers it: up to 230 KB for one change. The pile is [limited](../../docs/using/api.md#limits), to 32 KiB for a user and 1 MiB for an admin, but it does not shrink unaided, and beyond that new rules are refused. Changes that are sent together can overshoot, and a node with no replica makes no check. Change rules seldom, give single logs their own age, or raise `max_age_history`. Test: `rules_that_were_removed_take_little_space`.
 - `unread-replies`: **A client with credentials can take a node past its memory.** [What HTTP/2 holds](../../docs/operating/configuration.md#connections-and-subscriptions) for a connection is not counted, so twenty that never read their replies took a node past 128 MiB. Under a container's limit it would be killed. Give credentials only to clients that you trust that far, or limit their connections at the firewall. Test: `greedy::streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections`.

@@ -32,4 +32,4 @@ A restore raises the map's epoch before it claims a shard, so a blank shard must
 and a used one to one above that, which needs no new field.
 
 Two restores of one backup share no state, and a backup may be read-only, so nothing can order them but the operator. `--epoch` is
-for that. [Operations](../../docs/operating/recovery.md#epochs) says exactly what is promised. The date has since come to [order them in most cases](../bugs/second-restore-reused-positions.md).
+for that. [Operations](../../docs/internals/numbers.md#epochs) says exactly what is promised. The date has since come to [order them in most cases](../bugs/second-restore-reused-positions.md).

@@ -25,7 +25,7 @@ to guess the guards. It never refuses on it: a remembered duplicate may be new d
 
 A bare position is checked by the shard only after a recovery or a restore, and says nothing of another cluster or of a stream that was made again. So an offset also has the cluster's id and
 the stream's. It does not have the start of the epoch, as a cursor does: one place in a log would then have two offsets, which the protocol forbids. Two recoveries are told apart by the shard, at the
-odds for [a bare position](../../docs/operating/recovery.md#unrelated-histories).
+odds for [a bare position](../../docs/internals/numbers.md#two-histories-in-one-epoch).
 
 Positions are sparse, so a trim up to the very next record gives 410 to a reader who had missed nothing. That errs on the safe side.
 
