@@ -1164,7 +1164,10 @@ type Standby struct {
 	// Shards whose copy there is missing, or is over 5 s behind. `flotilla promote` refuses them unless they are named.
 	ShardsBehind uint32 `protobuf:"varint,2,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
 	// The longest that any shard's copy there has been behind, as far as the leaders that answered have seen.
-	LagMs         uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	LagMs uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The far nodes' own bound on that, which is what `flotilla promote` would print. It is a few seconds while all is well.
+	// Unset if one that answered cannot say.
+	OldestCopyMs  *uint64 `protobuf:"varint,4,opt,name=oldest_copy_ms,json=oldestCopyMs,proto3,oneof" json:"oldest_copy_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1219,13 @@ func (x *Standby) GetShardsBehind() uint32 {
 func (x *Standby) GetLagMs() uint64 {
 	if x != nil {
 		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Standby) GetOldestCopyMs() uint64 {
+	if x != nil && x.OldestCopyMs != nil {
+		return *x.OldestCopyMs
 	}
 	return 0
 }
@@ -2978,11 +2988,13 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\"\x0e\n" +
 	"\fReleaseReply\"\x1d\n" +
 	"\x05Racks\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"[\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x01\n" +
 	"\aStandby\x12\x14\n" +
 	"\x05racks\x18\x01 \x03(\tR\x05racks\x12#\n" +
 	"\rshards_behind\x18\x02 \x01(\rR\fshardsBehind\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\x04R\x05lagMs\"\xc9\x01\n" +
+	"\x06lag_ms\x18\x03 \x01(\x04R\x05lagMs\x12)\n" +
+	"\x0eoldest_copy_ms\x18\x04 \x01(\x04H\x00R\foldestCopyMs\x88\x01\x01B\x11\n" +
+	"\x0f_oldest_copy_ms\"\xc9\x01\n" +
 	"\x0fSetRacksRequest\x128\n" +
 	"\x05ranks\x18\x01 \x01(\v2\".flotilla.v1.SetRacksRequest.RanksR\x05ranks\x12,\n" +
 	"\astandby\x18\x02 \x01(\v2\x12.flotilla.v1.RacksR\astandby\x12\x1b\n" +
@@ -3290,6 +3302,7 @@ func file_flotilla_v1_admin_proto_init() {
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
