@@ -35,11 +35,17 @@ rm -rf "$work/counts" "$work/flotilla" "$work"/*.profdata
 build counting '"-Cprofile-generate", "-Cllvm-args=-runtime-counter-relocation", "-Cllvm-args=-disable-vp"'
 
 # Code that no load reaches is optimised for size, so every common path needs a load here.
+# A load weighs as much as the work that it causes, so the shapes of the main job run longest. Loads that
+# run side by side wait for each other, so those of like length stand together.
 loads=(
-  "chat: --shards 40000 --rate 40000 --duration 25"
-  "kill: --shards 4000 --rate 10000 --duration 20 --fault kill --fault-at 4 --fault-for 5"
-  "refill: --shards 400 --rate 5000 --duration 20 --fault empty --fault-at 6 --fault-for 2"
-  "tls: --secure --rate 20000 --connections 100"
+  "chat: --shards 40000 --rate 40000 --duration 20"
+  "crowd: --workload crowd --mutual-tls --shards 40000 --rate 6000 --duration 20"
+  "fleet: --workload fleet --mutual-tls --preload 300MB --rate 6000 --duration 15"
+  "kill: --shards 4000 --rate 10000 --duration 16 --fault kill --fault-at 3 --fault-for 5"
+  "refill: --rate 5000 --duration 14 --fault empty --fault-at 5 --fault-for 2"
+  "crowd-unary: --workload crowd --mutual-tls --shards 4000 --rate 3000 --duration 12 --bench-flags=--unary"
+  "crowd-any-node: --workload crowd --mutual-tls --shards 4000 --rate 2000 --duration 12 --bench-flags=--any-node"
+  "tokens: --secure --rate 20000 --connections 100"
   "unary: --rate 4000 --bench-flags=--unary"
   "puts: --workload puts --shards 12 --rate 60000"
   "large: --workload workloads/chat-4k-records.toml --rate 5000"
@@ -58,7 +64,7 @@ echo 'memory = "1 GiB"' >"$work/node.toml"
 echo "Training. The figures below are of the slow binary that counts."
 LLVM_PROFILE_FILE="$work/counts/%p%c.profraw" python3 -B benchmarks/compare/side_by_side.py "${variants[@]}" \
   --no-control --rounds 1 --lanes $((cores < 8 ? 1 : cores / 8)) --cores-per-node $((cores < 8 ? 1 : 2)) \
-  --config "$work/node.toml" --shards 400 --warmup 1 --duration 10 --port "${TRAINING_PORT:-7400}"
+  --config "$work/node.toml" --shards 400 --warmup 1 --duration 5 --port "${TRAINING_PORT:-7400}"
 
 # Cargo notices a new name, but not new contents.
 profile=$work/$(date +%s).profdata

@@ -19,6 +19,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from cluster import Cluster, stop
+from shape import PRELOAD_LIMIT_S
 
 ROOT = Path(__file__).resolve().parents[2]
 WORK = ROOT / "target/compare"
@@ -63,6 +64,7 @@ def parse_options():
     option("--catch-up-limit", int, 300, "the most seconds to wait for it to catch up")
     option("--config", path, None, "a configuration file for the nodes")
     parser.add_argument("--secure", action="store_true", help="with TLS, and a user who is confined to a prefix")
+    parser.add_argument("--mutual-tls", action="store_true", help="likewise, but the user has a certificate and no token")
     option("--bench-flags", str.split, [], "more for the generator, as --bench-flags='--linger 0s'")
     option("--engine-threads", re.compile, ENGINE_THREADS, "their names")
     option("--port", int, 7400, "the first; each node takes two")
@@ -76,6 +78,7 @@ def parse_options():
     if len(generators) != len(options.binaries):
         parser.error("give --generator once, or once for each server")
     options.generators = generators
+    options.secure |= options.mutual_tls
     options.cores = options.cores or os.sched_getaffinity(0)
     return options
 
@@ -207,7 +210,7 @@ def measure(binary, options, kept):
     os.sched_setaffinity(0, options.cores)
     config = options.config.read_text() if options.config else ""
     with Cluster(options, options.shards, binary, secure=options.secure, config=config,
-                 size=options.nodes) as cluster:
+                 size=options.nodes, generator=options.generator, mutual_tls=options.mutual_tls) as cluster:
         first, last = map(int, cluster.load_cores.split("-"))
         os.sched_setaffinity(0, range(first, last + 1))  # Sampling stays off the nodes' cores.
         neighbours = max(node["neighbours"] for node in cluster.status()["nodes"])
@@ -217,6 +220,10 @@ def measure(binary, options, kept):
         flags = ["--rate", options.rate, *options.bench_flags]
         flags += ["--warmup", f"{options.warmup}s", "--duration", f"{options.duration}s"]
         flags += ["--connections", options.connections] if options.connections else []
+        if options.secure and options.preload:
+            # Only an admin may set the maximum age.
+            cluster.bench(options.workload, 0, 0, 1, "--preload", options.preload, limit_s=PRELOAD_LIMIT_S, as_admin=True)
+            flags += ["--skip-preload"]
         with open(kept, "w") as output:
             bench, start = start_bench(cluster, options, *flags, stdout=output)
         sleep_until(start)
