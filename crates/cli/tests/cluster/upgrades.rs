@@ -27,28 +27,46 @@ const FIXTURES_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4
 const FIXTURES_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
 const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v");
 const OLD_FORMATS: [u8; 2] = [1, 2];
-const FIXTURE_ADDR: &str = "127.70.76.1:13000";
+pub const FIXTURE_ADDR: &str = "127.70.76.1:13000";
 /// Only one test at a time can listen there.
-static FIXTURE_ADDR_TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+pub static FIXTURE_ADDR_TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
-/// Reads at `addr` itself, whatever its routes say.
-async fn holds_the_fixtures_data(addr: &str) {
-    let mut store = StoreClient::connect(format!("http://{addr}")).await.unwrap();
+/// The positions and versions that a fixture's `room` was given.
+pub struct Numbers {
+    pub second: u64,
+    pub third: u64,
+    pub topic: u64,
+    pub logged: u64,
+    pub count: u64,
+}
+
+/// From format 7 on they leap, and differ each time that a fixture is made.
+const COUNTED: Numbers = Numbers { second: 2, third: 3, topic: 4, logged: 7, count: 8 };
+
+async fn holds_the_fixtures_data(cluster: &Cluster) {
+    holds_the_room(cluster, &COUNTED).await;
+}
+
+/// Reads at the first node itself, whatever its routes say.
+pub async fn holds_the_room(cluster: &Cluster, numbers: &Numbers) {
+    let &Numbers { second, third, topic, logged, count } = numbers;
+    let endpoint = format!("http://{}", cluster.addr(0)).parse().unwrap();
+    let mut store = StoreClient::new(cluster.dialer().connect(endpoint).await.unwrap());
     let (partition, log, range) = ("room".into(), "messages".into(), LogRange::From(0));
     let v1::call::Request::Read(read) =
         Request::Read(Query::Read { partition, log, range, limit: 0 }).into()
     else {
         unreachable!()
     };
-    let records = [(2, "second"), (3, "third"), (7, "logged")];
+    let records = [(second, "second"), (third, "third"), (logged, "logged")];
     let records = records.map(|(position, value)| Record::undated(position, value.into())).into();
     let page = LogPage::from(store.read(read).await.unwrap().into_inner());
     assert_eq!(
         LogPage { records: undated(page.records), ..page },
-        LogPage { records, trimmed_before: Some(2), more: false, end: None }
+        LogPage { records, trimmed_before: Some(second), more: false, end: None }
     );
     for (key, expected) in
-        [("topic", Some((4, "boats"))), ("count", Some((8, "7"))), ("gone", None)]
+        [("topic", Some((topic, "boats"))), ("count", Some((count, "7"))), ("gone", None)]
     {
         let get = v1::GetRequest { partition: "room".into(), key: key.into() };
         let item = |(version, value): (_, &'static str)| (version, value.into());
@@ -57,7 +75,7 @@ async fn holds_the_fixtures_data(addr: &str) {
     }
 }
 
-fn copy(from: &str, to: &Path) {
+pub fn copy(from: &str, to: &Path) {
     assert!(Command::new("cp").arg("-r").arg(from).arg(to).status().unwrap().success());
 }
 
@@ -96,7 +114,7 @@ async fn is_finalized_and_outlasts_a_crash(fixtures: &str) {
     at_the_fixtures_address(&cluster, async {
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
         assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
-        holds_the_fixtures_data(&cluster.addr(0)).await;
+        holds_the_fixtures_data(&cluster).await;
         cluster.run("put upgraded format seven").await.text();
 
         node.kill().await.unwrap();
@@ -107,7 +125,7 @@ async fn is_finalized_and_outlasts_a_crash(fixtures: &str) {
             "{formats}"
         );
         assert_eq!(cluster.run("get upgraded format").await.text(), "seven");
-        holds_the_fixtures_data(&cluster.addr(0)).await;
+        holds_the_fixtures_data(&cluster).await;
         goes_on_from(fixtures, &cluster).await;
     })
     .await;
@@ -158,7 +176,7 @@ pub async fn after_format_5(test: impl AsyncFnOnce(&Cluster)) {
 }
 
 /// Feeds and surveys go where the routes say.
-async fn at_the_fixtures_address(cluster: &Cluster, test: impl Future<Output = ()>) {
+pub async fn at_the_fixtures_address(cluster: &Cluster, test: impl Future<Output = ()>) {
     let (advertised, addr) = (TcpListener::bind(FIXTURE_ADDR).await.unwrap(), cluster.addr(0));
     let forward = async move {
         while let Ok((mut near, _)) = advertised.accept().await {
@@ -190,13 +208,13 @@ async fn a_backup_of_format_5_or_6_is_restored_with_its_increment() {
         let mut cluster = Cluster::stopped(1, "");
         cluster.found(1, 2).await;
         cluster.run(&format!("restore {fixtures}/backup")).await.text();
-        holds_the_fixtures_data(&cluster.addr(0)).await;
+        holds_the_fixtures_data(&cluster).await;
         holds_what_format_5_added(&cluster, "-1", "onetwothree").await;
     }
 }
 
 /// `fixtures/make.sh` says what that is. The stream must have `rest` after `offset`, once its producer has gone on.
-async fn holds_what_format_5_added(cluster: &Cluster, offset: &str, rest: &str) {
+pub async fn holds_what_format_5_added(cluster: &Cluster, offset: &str, rest: &str) {
     let client = cluster.client().await;
     let log = async |room: &'static str, log: &'static str| {
         let page = client.read_log(room, log, LogRange::From(0), 0, true).await.unwrap();
@@ -243,14 +261,14 @@ async fn start_fixture(cluster: &Cluster) -> tokio::process::Child {
 
 async fn is_opened_and_read(fixtures: &str) -> (Cluster, tokio::process::Child) {
     let cluster = Cluster::stopped(1, "");
-    let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
+    let directory = cluster.data_dir(0);
     copy(&format!("{fixtures}/node"), &directory);
     let half_recycled = directory.join("wal/draft");
     if [FIXTURES_3, FIXTURES_4].contains(&fixtures) {
         std::fs::write(&half_recycled, "old records").unwrap();
     }
     let node = start_fixture(&cluster).await;
-    holds_the_fixtures_data(&addr).await;
+    holds_the_fixtures_data(&cluster).await;
     assert!(!half_recycled.exists());
     // Or an earlier version would take what is written from now on for damage.
     let identity = read_checked(&RealDisk::new(&directory).unwrap(), "identity").unwrap().unwrap();
@@ -263,7 +281,7 @@ async fn a_backup_of_format_3_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
     cluster.run(&format!("restore {FIXTURES_3}/backup")).await.text();
-    holds_the_fixtures_data(&cluster.addr(0)).await;
+    holds_the_fixtures_data(&cluster).await;
 }
 
 #[tokio::test]
@@ -271,7 +289,7 @@ async fn a_backup_of_format_4_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
     cluster.run(&format!("restore {FIXTURES_4}/backup")).await.text();
-    holds_the_fixtures_data(&cluster.addr(0)).await;
+    holds_the_fixtures_data(&cluster).await;
 }
 
 /// Every file and directory, with when it last changed and what it holds.
