@@ -45,8 +45,8 @@ loads=(
   "refill: --rate 5000 --duration 14 --fault empty --fault-at 5 --fault-for 2"
   "crowd-unary: --workload crowd --mutual-tls --shards 4000 --rate 3000 --duration 12 --bench-flags=--unary"
   "crowd-any-node: --workload crowd --mutual-tls --shards 4000 --rate 2000 --duration 12 --bench-flags=--any-node"
+  "history: --workload target/pgo/history.toml --preload 200MB --rate 4000 --duration 8 --config target/pgo/sealing.toml"
   "tokens: --secure --rate 20000 --connections 100"
-  "unary: --rate 4000 --bench-flags=--unary"
   "puts: --workload puts --shards 12 --rate 60000"
   "large: --workload workloads/chat-4k-records.toml --rate 5000"
   "followers: --workload workloads/chat-1000-followers.toml --rate 10000"
@@ -61,6 +61,9 @@ for load in "${loads[@]}"; do
 done
 # With little memory, checkpoints, compactions and cold reads come within seconds.
 echo 'memory = "1 GiB"' >"$work/node.toml"
+# So small a `fleet` seals nothing. That takes longer logs, and enough checkpoints to cause a compaction.
+sed -e '1i values = "json"' -e 's/^records = 200$/records = 2000/' workloads/fleet.toml >"$work/history.toml"
+printf 'memory = "1 GiB"\ncheckpoint_bytes = "4 MiB"\n' >"$work/sealing.toml"
 echo "Training. The figures below are of the slow binary that counts."
 LLVM_PROFILE_FILE="$work/counts/%p%c.profraw" python3 -B benchmarks/compare/side_by_side.py "${variants[@]}" \
   --no-control --rounds 1 --lanes $((cores < 8 ? 1 : cores / 8)) --cores-per-node $((cores < 8 ? 1 : 2)) \
