@@ -33,8 +33,7 @@ release: tools
 
 # Installs each thing that `make release` has left, outside the checkout, and runs the main job with it. It needs root.
 check-release:
-	@scripts/install-tools.sh clients
-	@scripts/install-tools.sh containers
+	@for purpose in clients javascript jvm containers; do scripts/install-tools.sh $$purpose || exit; done
 	scripts/check-release.sh
 
 # Nothing runs beside the Rust tests or the fault runs, which time what they see. Only one apt-get can run at once.

@@ -27,9 +27,17 @@ echo "== The npm package"
 mkdir node && cp "$checks/use_package.mjs" node
 (cd node && npm install --prefix . --offline --no-audit --loglevel error ../flotilla-*.tgz && node use_package.mjs)
 
-echo "== The jar"
-sed -n '/^```java$/,/^```$/{//!p}' "$checkout/clients/jvm/README.md" >Lobby.java
-java --class-path flotilla-client-*.jar Lobby.java | grep --line-regexp 'Ahoy, all'
+echo "== The Maven artifact"
+mkdir jvm && cp "$checks"/{Chat.java,pom.xml} flotilla-client-*.{jar,pom} jvm
+(
+  cd jvm
+  read -r _ release _ < <(flotilla --version)
+  maven=(mvn --batch-mode --quiet "-Dmaven.repo.local=$work/maven" "-Dflotilla.version=$release")
+  "${maven[@]}" install:install-file "-Dfile=flotilla-client-$release.jar" "-DpomFile=flotilla-client-$release.pom"
+  rm flotilla-client-*
+  "${maven[@]}" dependency:build-classpath -Dmdep.outputFile=classpath
+  java --class-path "$(<classpath)" Chat.java
+)
 
 echo "== The Go client, from a git URL"
 mkdir go && cp "$checks/chat.go" go

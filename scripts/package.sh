@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Packs a binary into target/dist: an archive, a Debian package, the Python and Node clients, and their checksums.
+# Packs a binary into target/dist: an archive, a Debian package, the Python, Node and JVM clients, and their checksums.
 # `make release` runs it on the profile-guided build.
 set -euo pipefail
 binary=$(realpath "${1:?usage: scripts/package.sh BINARY}")
