@@ -52,6 +52,7 @@
 - [A reader's cancels starved other users' connections](cancels-starved-other-connections.md)
 - [A catch-up filled a narrow link with its own copies](catch-up-filled-a-link-with-copies.md)
 - [A power loss could undo what `cert` had just done](cert-did-not-sync-its-folder.md)
+- [A change waited for a directory leader that had frozen](change-waited-for-a-frozen-directory-leader.md)
 - [`changes --once` hung beside a dead shard, and succeeded into a closed pipe](changes-once-ended-wrongly.md)
 - [`changes --once` took a long sweep for an outage](changes-took-a-sweep-for-an-outage.md)
 - [Changing the maximum ages stalled every shard](changing-rules-stalled-every-shard.md)
@@ -312,6 +313,7 @@
 - [A split shard had a leader, took no writes, and passed for healthy](split-shard-stayed-down.md)
 - [A deposed leader reported a move as settled](stale-leader-settled-a-move.md)
 - [A stalled leader was kept while one follower's disk was slow](stalled-leader-kept-beside-a-slow-disk.md)
+- [A node that was starting served a revoked user](starting-node-served-a-revoked-user.md)
 - [A starved node told followers that they had everything](starved-node-reassured-followers.md)
 - [`status` gave one cut-off node's view as the cluster's](status-gave-one-nodes-view.md)
 - [`/stoppable` said yes on a node that a move was making necessary](stoppable-answered-from-before-a-move.md)

@@ -45,3 +45,5 @@ An attack found that a node which `recover` had removed, and which then started 
 A call from a node must now carry the present name, unless the only name is the one that finalizing gave. The same script was then refused in every room.
 
 Two finds stay open. A node that starts on an old copy of its disk goes by that copy's users for 0.2 to 0.4 s, which the manual now says. And while the directory's leader has just frozen, a revocation through one or two addresses times out, since the node that takes it waits 10 s for the silent one and does not ask the others again.
+
+**Both were fixed later:** see [the node that starts](../bugs/starting-node-served-a-revoked-user.md) and [the frozen leader](../bugs/change-waited-for-a-frozen-directory-leader.md).

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, Planner};
@@ -16,7 +17,7 @@ use flotilla_types::{Error, Limit, NodeId, ShardId, WallTime};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
 use crate::attempts::{not_begun, was_not_begun};
@@ -24,7 +25,7 @@ use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
 use crate::directory::{self, Head};
 use crate::rule_changes::RuleChanges;
-use crate::survey::Survey;
+use crate::survey::{self, Survey};
 use crate::wire::change::Kind;
 use crate::{LocalNode, blocking, capacity, names, policy, spread, wire};
 
@@ -84,34 +85,52 @@ pub(crate) async fn submit_to(
     candidates: BTreeSet<NodeId>,
     change: Kind,
 ) -> Result<(u64, String), Status> {
-    // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
+    // All are asked at once: those that do not lead say so at no cost.
+    let may_make_it = &AtomicUsize::new(0);
     let mut answers = FuturesUnordered::new();
     for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
         let request = names::within(wire::Change { kind: Some(change.clone()) }, map);
-        answers.push(async move {
-            let mut was_sent = false;
-            let submit = |mut peer: Client| {
-                was_sent = true;
-                async move { peer.submit(request).await }
-            };
-            let answer = call(dialer, &seat.addr, SUBMIT_TIMEOUT, submit).await;
-            (if was_sent { answer } else { answer.map_err(not_begun) }, seat)
-        });
+        let submit = |mut peer: Client| async move {
+            may_make_it.fetch_add(1, Relaxed);
+            let answer = peer.submit(request).await;
+            may_make_it.fetch_sub(answer.as_ref().is_err_and(was_not_begun).into(), Relaxed);
+            answer
+        };
+        answers.push(async move { (call(dialer, &seat.addr, SUBMIT_TIMEOUT, submit).await, seat) });
     }
-    let mut may_be_made = false;
-    while let Some((answer, seat)) = answers.next().await {
-        match answer {
-            Ok(wire::MapVersion { version }) => return Ok((version, seat.addr.clone())),
-            Err(status) if is_refusal(&status) || status.code() == Code::Aborted => {
-                return Err(status);
-            }
-            Err(status) => may_be_made |= !was_not_begun(&status),
+    // One that is silent may have frozen. Once another leads, it is no use waiting for that one.
+    let mut successions = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            answer = answers.next() => match answer {
+                Some((Ok(wire::MapVersion { version }), seat)) => return Ok((version, seat.addr.clone())),
+                Some((Err(status), _)) if is_refusal(&status) || status.code() == Code::Aborted => {
+                    return Err(status);
+                }
+                Some((Err(_), seat)) => successions.push(await_leadership(dialer, map, seat.id)),
+                None => break,
+            },
+            Some(()) = successions.next() => break,
         }
     }
+    // Only the caller knows whether the change may be offered twice.
     let status = Status::unavailable(
         "the directory has no leader, or has not decided on the change in time",
     );
-    Err(if may_be_made { status } else { not_begun(status) })
+    Err(if may_make_it.load(Relaxed) > 0 { status } else { not_begun(status) })
+}
+
+/// Returns once `node` says that it leads the directory. It is asked ever less often, as the leader may only be busy.
+async fn await_leadership(dialer: &Dialer, map: &ClusterMap, node: NodeId) {
+    let began = Instant::now();
+    loop {
+        sleep(CHECK_EVERY.max(began.elapsed() / 2)).await;
+        let report = survey::ask_about(dialer, map, node, ShardId::DIRECTORY).await;
+        if report.ok().flatten().is_some_and(|it| it.leader == node.0) {
+            return;
+        }
+    }
 }
 
 /// Queues a change for this node's controller, and waits for its verdict.

@@ -41,6 +41,8 @@ pub struct Security {
     users: Mutex<(Arc<AccessFile>, Arc<Users>)>,
     /// Until the node has a map, it cannot tell the cluster's users from strangers.
     knows_cluster: AtomicBool,
+    /// See [`Self::suspend_users`].
+    are_users_suspended: AtomicBool,
 }
 
 impl fmt::Debug for Security {
@@ -63,6 +65,7 @@ impl Security {
             access_file: Mutex::default(),
             users: Mutex::default(),
             knows_cluster: false.into(),
+            are_users_suspended: false.into(),
         };
         security.reload_users()?;
         Ok(security)
@@ -106,6 +109,15 @@ impl Security {
             tracing::info!(version = users.version, "took the cluster's users");
         }
         self.knows_cluster.store(true, SeqCst);
+    }
+
+    /// Until [`Self::resume_users`], every user is sent elsewhere, since any may have been revoked. Nodes are let in.
+    pub fn suspend_users(&self) {
+        self.are_users_suspended.store(true, SeqCst);
+    }
+
+    pub fn resume_users(&self) {
+        self.are_users_suspended.store(false, SeqCst);
     }
 
     fn replace_passes(&self, file: &AccessFile, cluster: &Users) {
@@ -157,6 +169,9 @@ impl Security {
         let is_final = self.knows_cluster.load(SeqCst) || role >= Role::Admin;
         let pass = match (peer, headers.get(header::AUTHORIZATION)) {
             (Peer::Plaintext, _) | (Peer::Anonymous, None) => return Err(Error::Unauthenticated),
+            (Peer::Client(_), _) | (_, Some(_)) if self.are_users_suspended.load(SeqCst) => {
+                return Err(Error::NotLeader { leader: None });
+            }
             (_, Some(header)) => {
                 let hash = Token::from_header(header).map(|token| token.hash());
                 hash.and_then(|hash| self.passes.read().of_token(hash).cloned())

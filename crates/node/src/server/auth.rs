@@ -263,7 +263,8 @@ fn refusal(peer: &Peer, error: Error) -> axum::response::Response {
             (StatusCode::UNAUTHORIZED, challenge, advice).into_response()
         }
         (_, Error::NotLeader { .. }) => {
-            (StatusCode::SERVICE_UNAVAILABLE, "the node is not in a cluster yet\n").into_response()
+            (StatusCode::SERVICE_UNAVAILABLE, "the node is starting, or is not in a cluster yet\n")
+                .into_response()
         }
         _ => (StatusCode::FORBIDDEN, "permission denied\n").into_response(),
     }

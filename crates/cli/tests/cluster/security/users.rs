@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_control::Admin;
 use futures::StreamExt;
 use futures::future::join_all;
 use rustix::process::Signal;
@@ -121,6 +122,40 @@ async fn a_revocation_names_the_nodes_that_lack_it_and_outlasts_the_file_restart
     }
     secured.cluster.run("user revoke bob").await.text();
     assert_eq!(secured.says(2, &bob).await, REFUSED);
+}
+
+#[tokio::test]
+async fn a_revocation_does_not_wait_for_a_directory_leader_that_has_just_frozen() {
+    let mut secured = Secured::start().await;
+    let ann = secured.add_user("ann --role read").await;
+    let status = secured.cluster.status().await;
+    let leader = status.nodes.iter().find(|it| Some(it.id) == status.directory_leader).unwrap();
+    let leader = secured.cluster.addrs().iter().position(|it| *it == leader.addr).unwrap();
+    let (other, dialer) =
+        ((leader + 1) % 3, secured.certificate(&secured.cluster.certs(), "admin"));
+    // A node would give the leader 10 s to decide, and then 2 s to confirm.
+    let admin = Admin::new(vec![secured.cluster.addr(other)], Duration::from_secs(12));
+    let user = Some(v1::User { name: "ann".into(), ..Default::default() });
+    let revoke = v1::UserChange { action: v1::user_change::Action::Revoke.into(), user };
+
+    secured.cluster.signal(leader, Signal::STOP);
+    let revoked = admin.with_dialer(dialer).change_users(vec![revoke], false).await;
+    secured.cluster.signal(leader, Signal::CONT);
+    revoked.unwrap();
+    assert_eq!(secured.says(other, &ann).await, REFUSED);
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_revocation_never_serves_that_user_when_it_starts() {
+    let mut secured = Secured::start().await;
+    let ann = secured.add_user("ann --role read").await;
+    secured.cluster.kill([2]);
+    secured.cluster.run("user revoke ann").await.text();
+    let bob = secured.add_user("bob --role read").await;
+
+    secured.cluster.restart(2);
+    let answers = tokio::join!(secured.first_says(2, &ann), secured.first_says(2, &bob));
+    assert_eq!(answers, (REFUSED, Code::Ok));
 }
 
 #[tokio::test]
