@@ -177,6 +177,7 @@
 - [Lost nodes that returned served clients that had met the survivor](lost-nodes-served-clients-that-knew-better.md)
 - [A refused vouch gave the machine's id away](machine-id-leaked.md)
 - [Reads failed, or waited, for being among many](many-reads-failed-together.md)
+- [`ReadMany` passed a user's ceiling](many-reads-passed-a-ceiling.md)
 - [A move put two of a shard's three voters in one rack](move-crowded-a-rack.md)
 - [A moved volume left a stamp that proved the old copy](moved-volume-left-its-stamp.md)
 - [A safeguard that the operator had named was passed over](named-safeguards-were-passed-over.md)

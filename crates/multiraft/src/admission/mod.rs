@@ -280,7 +280,8 @@ impl Account {
         }
     }
 
-    fn calls_left(&self) -> usize {
+    /// How many more its user's ceiling allows now.
+    pub fn calls_left(&self) -> usize {
         self.user.as_deref().map_or(usize::MAX, User::calls_left)
     }
 

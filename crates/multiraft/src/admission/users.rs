@@ -27,7 +27,7 @@ pub(super) struct User {
     weight: AtomicU32,
     /// In calls a second, or 0 for none.
     ceiling: AtomicU32,
-    /// What the ceiling still allows. It holds a second's worth at most, and one message may overdraw it.
+    /// What the ceiling still allows. It holds a second's worth at most. Only threads that race can overdraw it.
     credit: AtomicI64,
     /// Since the users were last tended.
     has_called: AtomicBool,
@@ -72,7 +72,7 @@ impl User {
 
     #[inline]
     pub fn check_ceiling(&self, calls: usize) -> Result<(), Limit> {
-        if calls > 0 && self.calls_left() == 0 { Err(Limit::Quota) } else { Ok(()) }
+        if calls > self.calls_left() { Err(Limit::Quota) } else { Ok(()) }
     }
 
     /// Whether or not it is taken.
@@ -182,6 +182,9 @@ mod tests {
         assert_eq!(taken(), 25);
 
         let account = node.open_account_of("ann", share);
+        node.tend_users(100 * tenth, false);
+        assert_eq!(account.admit(Load::requests(26)).err(), Some(Limit::Quota));
+        assert!(account.admit(Load::requests(25)).is_ok());
         assert_eq!((account.room().requests, account.refuse_calls()), (0, Limit::Quota));
         node.revise_users(|_| Share::default());
         assert!(account.admit(Load::requests(1000)).is_ok());

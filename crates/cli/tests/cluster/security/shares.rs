@@ -48,6 +48,40 @@ async fn a_ceiling_refuses_only_its_own_user_by_name_on_any_connection_until_it_
 }
 
 #[tokio::test]
+async fn a_ceiling_counts_each_of_many_reads_or_writes() {
+    let secured = Secured::start().await;
+    let add = async |name| {
+        let line = format!("user add {name} --role write --max-rate 20");
+        secured.token(&secured.cluster.run(&line).await.text())
+    };
+    let (reader, writer) = tokio::join!(add("ann"), add("bob"));
+    let calls = |request| vec![v1::Call { tag: 0, request: Some(request) }; 500];
+    let reads = v1::ReadManyRequest { calls: calls(v1::call::Request::Get(get("chat/a"))) };
+    let writes = v1::WriteManyRequest { calls: calls(v1::call::Request::Put(put("chat/a"))) };
+
+    let (began, mut served) = (Instant::now(), [0, 0]);
+    // One of them leads the room, and the others forward.
+    for node in secured.cluster.nodes() {
+        let read = secured.stub(&reader, node).read_many(patiently(reads.clone())).await;
+        let written = secured.stub(&writer, node).write_many(patiently(writes.clone())).await;
+        let replies = [read.unwrap().into_inner().replies, written.unwrap().into_inner().replies];
+        for (served, replies) in served.iter_mut().zip(replies) {
+            for reply in replies {
+                match reply.result.unwrap() {
+                    v1::reply::Result::Error(error) => {
+                        assert_eq!(Error::from(error), Error::Overloaded(Limit::Quota))
+                    }
+                    _ => *served += 1,
+                }
+            }
+        }
+    }
+    // The room's leader may change, and each node has a ceiling of its own.
+    let allowed = 3 * 20 * (began.elapsed().as_secs() + 2);
+    assert!(served.iter().all(|it| (1..=allowed).contains(it)), "{served:?} of {allowed}");
+}
+
+#[tokio::test]
 async fn writes_that_wait_at_the_turnstile_take_effect_once_though_a_node_is_killed() {
     const ROOMS: usize = 8;
     const EACH: usize = 2000;

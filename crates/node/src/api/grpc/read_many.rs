@@ -204,6 +204,8 @@ impl Many<'_> {
             shard: read.shard,
             operation: flotilla_multiraft::Operation::Read(read.query.clone()),
         };
+        // If the user's ceiling allows none, admitting the first says so.
+        let (group, over_ceiling) = group.split_at(account.calls_left().clamp(1, group.len()));
         let calls = Vec::from_iter(group.iter().map(call));
         let cost = calls.iter().map(|it| it.operation.cost()).fold(Load::default(), |a, b| a + b);
         let admitted = account.admit(cost).map_err(refuse)?;
@@ -215,6 +217,9 @@ impl Many<'_> {
             && let Ok(replies) = timeout(clock::until(deadline), mailbox.collect()).await
         {
             replies.into_iter().for_each(|(tag, reply)| attempt.add(to_wire(tag, reply)));
+        }
+        for read in over_ceiling {
+            attempt.results.push((read.index, refuse(Limit::Quota).into()));
         }
         Ok(attempt)
     }
