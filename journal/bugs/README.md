@@ -125,6 +125,7 @@
 - [The Go client panicked on a guarded write](go-client-panicked-on-a-guarded-write.md)
 - [The Go client dialled nodes through the web proxy](go-client-used-the-web-proxy.md)
 - [A Go set starved its paused subscriptions](go-set-starved-its-paused-rooms.md)
+- [Consumer groups stopped under the disk reserve](groups-stopped-under-the-disk-reserve.md)
 - [A group that had just grown needed its old voters after a crash](grown-group-forgot-its-third-voter.md)
 - [Guards on logs escaped a shard's budget for reads](guards-on-logs-escaped-the-budget.md)
 - [Guards on large values stalled a shard](guards-stalled-a-shard.md)

@@ -41,6 +41,7 @@ pub(crate) mod plain;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode};
+use flotilla_types::feed::GROUPS_PREFIX;
 use flotilla_types::prefetch::prefetch_start;
 use flotilla_types::{
     Condition, Epoch, EpochStart, FormatVersion, MaxAgeRules, Mutation, RequestId, Token, WallTime,
@@ -421,6 +422,12 @@ impl Command {
 
     pub fn only_frees_space(&self) -> bool {
         self.only_frees_space
+    }
+
+    /// Whether it writes a consumer group's leases and cursors, which replace earlier ones.
+    #[inline]
+    pub fn keeps_a_group(&self) -> bool {
+        self.partition().is_some_and(|it| it.starts_with(GROUPS_PREFIX.as_bytes()))
     }
 
     /// Of one log.

@@ -154,14 +154,15 @@ impl Worker {
     /// Queues a request for a shard that this worker [owns](WorkerCount::owner).
     ///
     /// The directory is never slowed: it is small, and it takes a write there to add nodes.
-    /// Writes that free space are not slowed for want of it, but only for this node's own backlog.
+    /// Writes that free space, or keep a consumer group going, are slowed only for this node's own backlog.
     #[inline]
     pub fn request(&mut self, now: Moment, request: Request) {
         assert!(self.replicas.stripes().contains(request.shard), "a request goes to its owner");
         let verdict = match &request.operation {
             Operation::Write(command)
                 if request.shard != ShardId::DIRECTORY
-                    && (self.brief.is_backed_up || !command.only_frees_space()) =>
+                    && (self.brief.is_backed_up
+                        || !(command.only_frees_space() || command.keeps_a_group())) =>
             {
                 let bytes = command.len();
                 self.throttle.offer(now, request, bytes)

@@ -283,6 +283,33 @@ fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_
 }
 
 #[test]
+fn a_consumer_group_keeps_its_state_until_half_of_the_reserve_is_spent() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
+        let save = |sim: &mut Sim, partition: &'static str| {
+            let put = Mutation::Put { key: "cursor/0".into(), value: vec![0; 20_000].into() };
+            sim.new_write(partition.into(), Vec::new(), vec![put])
+        };
+        sim.leave_free(RESERVE_BYTES / 4 * 3);
+        sim.run_for(secs(5));
+        let [leader, ..] = cast(sim, ROOM);
+        for _ in 0..10 {
+            let write = save(sim, "flotilla/group/sweeper");
+            sim.send_to(leader, write);
+            sim.run_for(ms(200));
+            assert!(sim.is_acknowledged(write));
+        }
+        let growth = save(sim, "flotilla/groupies");
+        assert_eq!(sim.call(growth), Err(Error::DiskFull));
+
+        sim.leave_free(RESERVE_BYTES / 8 * 3);
+        sim.run_for(secs(5));
+        let write = save(sim, "flotilla/group/sweeper");
+        assert_eq!(sim.call(write), Err(Error::DiskFull));
+        sim.leave_free(u64::MAX);
+    });
+}
+
+#[test]
 fn cutting_logs_that_never_existed_cannot_spend_the_rest_of_the_reserve() {
     tell(Shape::plain(3, 1), |sim| {
         append_many(sim, ROOM, 100);

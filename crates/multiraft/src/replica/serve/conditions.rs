@@ -42,6 +42,8 @@ impl Conditions {
         let is_rationed = is_short && has_spent_half_of_reserve(group, env);
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
+        // A group's workers may be what frees space. But the ration is kept for their deletes.
+        let is_spared = || !is_rationed && command.keeps_a_group();
         let rationed_bytes = out.spent.rationed_bytes + Ration::cost_of(command);
         // While dates that the shard has forgotten pass again, this one may be far ahead.
         let usable = || state.usable_id_date(Some(wall.latest));
@@ -51,7 +53,7 @@ impl Conditions {
             Err(Error::Invalid("a guard on a number needs a finalized upgrade to format 7".into()))
         } else if !has_log_room(group, command, batched_bytes, env, out) {
             Err(Error::Overloaded(Limit::Storage))
-        } else if needs_room && is_short {
+        } else if needs_room && is_short && !is_spared() {
             Err(judged_by_majority(group, Error::DiskFull, env))
         } else if is_rationed && rationed_bytes > env.ration_bytes {
             Err(Error::Overloaded(Limit::Storage))
