@@ -361,6 +361,7 @@
 - [The runbook's `whole` overlooked the directory](whole-overlooked-the-directory.md)
 - [Witnesses in reach missed an old copy](witnesses-in-reach-missed-an-old-copy.md)
 - [A node that wakes after another has restarted could cause an election](woken-witness-caused-an-election.md)
+- [A write that was in doubt was called not applied](write-in-doubt-was-called-not-applied.md)
 - [Writes waited for a catch-up while a learner was added](writes-wait-for-a-catch-up.md)
 - [Writes that waited for a leader were charged to nothing](writes-waited-for-a-leader-uncharged.md)
 - [Wrong clocks stopped writes](wrong-clocks-stopped-writes.md)

@@ -202,6 +202,11 @@ impl Front {
     }
 }
 
+/// What to say of a write that has failed so, if an earlier attempt may have taken effect.
+pub fn after_doubt(error: Error) -> Error {
+    if error.is_recorded() || error.is_outcome_unknown() { error } else { Error::Interrupted }
+}
+
 /// Whether a search goes on after it.
 pub fn may_lead_elsewhere(error: &Error) -> bool {
     matches!(error, Error::NotLeader { .. })
@@ -289,9 +294,9 @@ impl Search {
             self.unconfirmed.as_ref().filter(|_| self.is_read && leads_nowhere(&last))
         {
             waits.clone()
-        } else if self.outcome_unknown && !last.is_recorded() && !last.is_outcome_unknown() {
-            Error::Interrupted
-        } else if leads_nowhere(&last) && !self.outcome_unknown {
+        } else if self.outcome_unknown {
+            after_doubt(last)
+        } else if leads_nowhere(&last) {
             self.unconfirmed.clone().unwrap_or(last)
         } else {
             last

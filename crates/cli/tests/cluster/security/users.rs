@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::*;
 use crate::backup::new_directory;
@@ -269,4 +269,51 @@ async fn a_slip_neither_widens_a_user_nor_puts_a_token_in_the_audit_log() {
     assert_eq!(secured.listed("ann").await["prefixes"], json!(["ann/"]));
     run(&format!("user revoke {token}")).await;
     assert!(!run("audit").await.text().contains(&token));
+}
+
+/// The pauses see to it that the followers have the write, and that its leader dies before it answers.
+#[tokio::test]
+async fn a_forwarded_write_stays_in_doubt_if_its_users_rights_change_as_its_leader_dies() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.secure().await;
+    cluster.cert("client app --role write --prefix lobby").await;
+    cluster.restart_all();
+    cluster.run("init --shards 4 --nodes 4").await.text();
+    cluster.await_whole().await;
+    let (seats, place) =
+        (cluster.status().await.nodes, cluster.admin().locate("lobby".into()).await.unwrap());
+    let has_replica = |&node: &usize| {
+        seats.iter().any(|it| it.addr == cluster.addr(node) && place.replicas.contains(&it.id))
+    };
+    let (mut followers, front): (Vec<_>, Vec<_>) = cluster.nodes().partition(has_replica);
+    let leader = cluster.leader_of("lobby").await;
+    followers.retain(|&it| it != leader);
+    let mut secured = Secured { cluster, reader: String::new(), writer: String::new() };
+    let mut stub = secured.stub(&secured.certificate(&secured.cluster.certs(), "app"), front[0]);
+
+    // The node hangs up at a whole second of the connection's age, if the rights have changed by then.
+    let connected_at = Instant::now();
+    for _ in 0..5 {
+        let earlier = v1::PutRequest { key: "earlier".into(), ..put("lobby") };
+        stub.put(patiently(earlier)).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep_until(connected_at + Duration::from_secs(connected_at.elapsed().as_secs() + 1)).await;
+    let cluster = &mut secured.cluster;
+    followers.iter().for_each(|&it| cluster.signal(it, Signal::STOP));
+    let write = tokio::spawn(async move { stub.put(patiently(put("lobby"))).await });
+    sleep(Duration::from_millis(250)).await;
+    cluster.signal(leader, Signal::STOP);
+    followers.iter().for_each(|&it| cluster.signal(it, Signal::CONT));
+    let file = cluster.certs().join("access.toml");
+    let wider = std::fs::read_to_string(&file).unwrap().replace(r#""lobby""#, r#""lobby", "more""#);
+    std::fs::write(file, wider).unwrap();
+    cluster.signal(front[0], Signal::HUP);
+    sleep(Duration::from_millis(100)).await;
+    cluster.kill([leader]);
+
+    let error = write.await.unwrap().err().and_then(|it| flotilla_proto::error_from_status(&it));
+    if let Some(error) = error.filter(|it| !it.is_outcome_unknown()) {
+        assert_eq!(cluster.run("get lobby k").await.status, Some(3), "it was refused as {error:?}");
+    }
 }

@@ -22,7 +22,7 @@ use super::paced_refusals::delay_for;
 use super::reassembly::{Message, Reassembly};
 use super::relays::Outbound;
 use super::{HEADERS, Round, SUCCESS, Terms, Turn, admission, shedding};
-use crate::api::forward::may_lead_elsewhere;
+use crate::api::forward::{after_doubt, may_lead_elsewhere};
 use crate::api::grpc::encoded_replies::EncodedReplies;
 use crate::api::grpc::framing::{encode_fields, prefix_for};
 use crate::api::grpc::methods::{self, Kind};
@@ -350,14 +350,19 @@ impl Unary {
         turn: &mut Turn,
     ) -> Result<(), Error> {
         let (deadline, fingerprint) = (self.deadline(), self.opening.fingerprint);
+        let is_in_doubt = self.opening.kind.is_write()
+            && earlier.as_ref().is_some_and(|(_, error)| error.is_outcome_unknown());
         let context = Context { deadline, fingerprint, earlier, ..self.terms.context.clone() };
-        let (front, membership) = (round.front.clone(), round.membership()?.clone());
+        let (front, membership) = (round.front.clone(), round.membership().cloned());
         let request = self.opening.kind.decode(std::mem::take(&mut self.request).into());
         // Until the search runs, nothing else counts a large request.
         let stage = std::mem::replace(&mut self.stage, Stage::Refused);
         let answer = async move {
             drop(stage);
-            let response = front.unary(&context, &membership, request?).await;
+            let request = request?;
+            let response = async { front.unary(&context, &membership?, request).await }.await;
+            // It may have been refused before the search began, as when its user's rights have changed.
+            let response = response.map_err(|it| if is_in_doubt { after_doubt(it) } else { it });
             Ok(encode_fields(&response.map_err(status_from_error)?))
         };
         self.hand_over(answer, turn);
