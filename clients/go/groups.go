@@ -163,13 +163,13 @@ func (c *Client) Groups(ctx context.Context) (groups []Group, _ error) {
 
 // ResetGroup has a group start again, from the beginning or from now. Its members join again by themselves.
 func (c *Client) ResetGroup(ctx context.Context, name string, fromNow bool) error {
-	_, err := atAnyNode(ctx, c, pb.GroupsClient.ResetGroup, &pb.ResetGroupRequest{Group: name, FromNow: fromNow})
+	_, err := atAnyNode(ctx, c, pb.GroupsClient.ResetGroup, &pb.ResetGroupRequest{Group: name, FromNow: fromNow, ChangeId: rand.Uint64()})
 	return err
 }
 
 // DeleteGroup fails with [ErrInvalid] while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) (existed bool, _ error) {
-	reply, err := atAnyNode(ctx, c, pb.GroupsClient.DeleteGroup, &pb.DeleteGroupRequest{Group: name})
+	reply, err := atAnyNode(ctx, c, pb.GroupsClient.DeleteGroup, &pb.DeleteGroupRequest{Group: name, ChangeId: rand.Uint64()})
 	return reply.GetExisted(), err
 }
 

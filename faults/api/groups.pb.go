@@ -585,7 +585,10 @@ type ResetGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Otherwise it starts from the beginning.
-	FromNow       bool `protobuf:"varint,2,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	FromNow bool `protobuf:"varint,2,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// Random, and the same in each retry. Of the calls with one id, only one takes effect within a day. With 0, an
+	// attempt that you gave up on may arrive after the retry, and pass over what was written in between.
+	ChangeId      uint64 `protobuf:"fixed64,3,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +637,13 @@ func (x *ResetGroupRequest) GetFromNow() bool {
 	return false
 }
 
+func (x *ResetGroupRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
 type ResetGroupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -671,8 +681,10 @@ func (*ResetGroupReply) Descriptor() ([]byte, []int) {
 }
 
 type DeleteGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// As in `ResetGroupRequest`.
+	ChangeId      uint64 `protobuf:"fixed64,2,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +724,13 @@ func (x *DeleteGroupRequest) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *DeleteGroupRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
 }
 
 type DeleteGroupReply struct {
@@ -802,13 +821,15 @@ const file_flotilla_v1_groups_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06slices\x18\x03 \x03(\rR\x06slices\x12\x12\n" +
-	"\x04busy\x18\x04 \x01(\bR\x04busy\"D\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\"a\n" +
 	"\x11ResetGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
-	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"\x11\n" +
-	"\x0fResetGroupReply\"*\n" +
+	"\bfrom_now\x18\x02 \x01(\bR\afromNow\x12\x1b\n" +
+	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\"\x11\n" +
+	"\x0fResetGroupReply\"G\n" +
 	"\x12DeleteGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\",\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
+	"\tchange_id\x18\x02 \x01(\x06R\bchangeId\",\n" +
 	"\x10DeleteGroupReply\x12\x18\n" +
 	"\aexisted\x18\x01 \x01(\bR\aexisted2\xb6\x02\n" +
 	"\x06Groups\x12E\n" +

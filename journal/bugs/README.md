@@ -155,6 +155,7 @@
 - [A large write went from node to node until it timed out](large-write-went-from-node-to-node.md)
 - [A last copy that held its own removal deleted itself](last-copy-removed-itself.md)
 - [An image from a leader's last moment outvoted the follower that held a write](last-moment-image-outvoted-a-write.md)
+- [A late attempt at a reset skipped a group's messages](late-reset-skipped-a-groups-messages.md)
 - [The simulator took a late win for a deposed leader](late-win-was-taken-for-a-deposal.md)
 - [A leader that refused every write kept its shards](leader-that-refused-writes-kept-its-shards.md)
 - [Leadership was passed round among equally slow nodes](leadership-passed-round-slow-nodes.md)

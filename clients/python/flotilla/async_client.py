@@ -1,6 +1,7 @@
 """The operations, for asyncio."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
 from datetime import datetime, timedelta
@@ -440,12 +441,13 @@ class AsyncClient:
 
     async def reset_group(self, name: str, *, from_now: bool = False) -> None:
         """Has it start again, from the beginning or from now. Its members join again by themselves."""
-        request = groups_pb2.ResetGroupRequest(group=name, from_now=from_now)
+        request = groups_pb2.ResetGroupRequest(group=name, from_now=from_now, change_id=secrets.randbits(64))
         await at_any_node(self._pipeline, "ResetGroup", request)
 
     async def delete_group(self, name: str) -> bool:
         """Returns whether it existed. It fails as INVALID while the group has members."""
-        reply = await at_any_node(self._pipeline, "DeleteGroup", groups_pb2.DeleteGroupRequest(group=name))
+        request = groups_pb2.DeleteGroupRequest(group=name, change_id=secrets.randbits(64))
+        reply = await at_any_node(self._pipeline, "DeleteGroup", request)
         return groups_pb2.DeleteGroupReply.FromString(reply).existed
 
     async def _batches(

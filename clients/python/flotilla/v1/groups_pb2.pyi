@@ -37,10 +37,12 @@ class DeleteGroupReply(_message.Message):
     def __init__(self, existed: bool = ...) -> None: ...
 
 class DeleteGroupRequest(_message.Message):
-    __slots__ = ["group"]
+    __slots__ = ["change_id", "group"]
+    CHANGE_ID_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
+    change_id: int
     group: str
-    def __init__(self, group: _Optional[str] = ...) -> None: ...
+    def __init__(self, group: _Optional[str] = ..., change_id: _Optional[int] = ...) -> None: ...
 
 class Group(_message.Message):
     __slots__ = ["definition", "lag_ms", "members", "name"]
@@ -107,9 +109,11 @@ class ResetGroupReply(_message.Message):
     def __init__(self) -> None: ...
 
 class ResetGroupRequest(_message.Message):
-    __slots__ = ["from_now", "group"]
+    __slots__ = ["change_id", "from_now", "group"]
+    CHANGE_ID_FIELD_NUMBER: _ClassVar[int]
     FROM_NOW_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
+    change_id: int
     from_now: bool
     group: str
-    def __init__(self, group: _Optional[str] = ..., from_now: bool = ...) -> None: ...
+    def __init__(self, group: _Optional[str] = ..., from_now: bool = ..., change_id: _Optional[int] = ...) -> None: ...

@@ -538,3 +538,37 @@ async fn a_group_outlasts_a_restart_and_starts_from_the_beginning_after_a_recove
         assert_eq!(records(&changes), ["old", "new"]);
     }
 }
+
+#[tokio::test]
+async fn an_attempt_at_a_reset_or_a_deletion_that_arrives_after_its_retry_does_nothing() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    let stub = GroupsClient::connect(format!("http://{}", cluster.addr(0))).await.unwrap();
+    let reset = async || {
+        let request = v1::ResetGroupRequest { group: "push".into(), from_now: true, change_id: 1 };
+        stub.clone().reset_group(request).await.unwrap();
+    };
+    let delete = async |change_id| {
+        let request = v1::DeleteGroupRequest { group: "push".into(), change_id };
+        stub.clone().delete_group(request).await.unwrap().into_inner().existed
+    };
+    let make_group = async || {
+        let mut member = client.group("push", from_now());
+        member.next().await.unwrap();
+        member.leave().await;
+        await_shares(&client, &[]).await;
+    };
+    assert!(!delete(2).await);
+    make_group().await;
+    reset().await;
+    assert!(delete(3).await);
+    make_group().await;
+    client.append("chat/0", "messages", "first").await.unwrap();
+
+    reset().await;
+    assert_eq!([delete(2).await, delete(3).await], [false, true]);
+    assert_eq!(client.groups().await.unwrap().len(), 1);
+    let mut member = client.group("push", from_now());
+    client.append("chat/0", "messages", "last").await.unwrap();
+    assert_eq!(records(&take_until(&mut member, "last").await)[0], "first");
+}

@@ -200,15 +200,16 @@ impl Client {
     /// Has the group start again, from the beginning or from now. Its members join again by themselves.
     pub async fn reset_group(&self, name: impl Into<String>, from_now: bool) -> Result<(), Error> {
         let reset = |mut node: Groups, request| async move { node.reset_group(request).await };
-        self.at_any_node(v1::ResetGroupRequest { group: name.into(), from_now }, reset)
-            .await
-            .map(drop)
+        let request =
+            v1::ResetGroupRequest { group: name.into(), from_now, change_id: rand::random() };
+        self.at_any_node(request, reset).await.map(drop)
     }
 
     /// Returns whether it existed. It fails as [`Error::Invalid`] while the group has members.
     pub async fn delete_group(&self, name: impl Into<String>) -> Result<bool, Error> {
         let delete = |mut node: Groups, request| async move { node.delete_group(request).await };
-        Ok(self.at_any_node(v1::DeleteGroupRequest { group: name.into() }, delete).await?.existed)
+        let request = v1::DeleteGroupRequest { group: name.into(), change_id: rand::random() };
+        Ok(self.at_any_node(request, delete).await?.existed)
     }
 
     async fn at_any_node<T: Clone, Reply, F: Future<Output = Result<Response<Reply>, Status>>>(

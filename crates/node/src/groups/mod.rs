@@ -82,14 +82,17 @@ impl Caller {
 
     pub async fn reset(self, request: v1::ResetGroupRequest) -> Result<v1::ResetGroupReply, Error> {
         let store = self.store(&request.group).await?;
-        store.reset(request.from_now, &self).await.map(|()| v1::ResetGroupReply {})
+        store
+            .reset(request.from_now, request.change_id, &self)
+            .await
+            .map(|()| v1::ResetGroupReply {})
     }
 
     pub async fn delete(
         self,
         request: v1::DeleteGroupRequest,
     ) -> Result<v1::DeleteGroupReply, Error> {
-        let existed = self.store(&request.group).await?.delete().await?;
+        let existed = self.store(&request.group).await?.delete(request.change_id).await?;
         self.front.metrics.groups.look_again();
         Ok(v1::DeleteGroupReply { existed })
     }

@@ -5,6 +5,7 @@
 //! roster/member/ID    a GroupMember, with the lease as its TTL. It lists the slices that the member owns
 //! cursor/SLICE        a FeedCursor. A shard that it lacks begins with a reset
 //! caught-up/SLICE     the date by which the slice's changes have been acknowledged, in milliseconds, in decimal
+//! made/ID             a reset or a deletion, for a day, even once the group has gone. It is empty if there was no group
 //! ```
 //!
 //! The partition `flotilla/group/` has an empty key for each group's name, so that a listing visits no other shard.
@@ -33,6 +34,9 @@ const DEFINITION: Bytes = Bytes::from_static(b"roster/definition");
 const MEMBERS: &str = "roster/member/";
 const CURSORS: &str = "cursor/";
 const CAUGHT_UP: &str = "caught-up/";
+const MADE: &str = "made/";
+/// Far longer than an attempt that its caller has given up on can be on its way.
+const MADE_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
 
 /// A member that is not renewed for this long, by its group's shard, loses its slices.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -190,7 +194,10 @@ impl Store {
         task
     }
 
-    pub async fn reset(&self, from_now: bool, caller: &Caller) -> Result<(), Error> {
+    pub async fn reset(&self, from_now: bool, id: u64, caller: &Caller) -> Result<(), Error> {
+        if self.made(id).await?.is_some() {
+            return Ok(());
+        }
         let missing = || Error::Invalid(format!("there is no group {}", self.name));
         let definition = self.roster().await?.ok_or_else(missing)?.definition;
         caller.check(flotilla_security::Role::Read, &definition.prefix)?;
@@ -198,28 +205,50 @@ impl Store {
         loop {
             let roster = self.roster().await?.filter(|it| it.definition == definition);
             let unchanged = roster.ok_or_else(missing)?.unchanged();
-            if unless_raced(self.write(vec![unchanged], start.clone()).await)?.is_some() {
+            if self.make(id, unchanged, start.clone()).await? || self.made(id).await?.is_some() {
                 return Ok(());
             }
         }
     }
 
+    /// Whether there was a group, if the change with this id has been made.
+    async fn made(&self, id: u64) -> Result<Option<bool>, Error> {
+        let Some(key) = made_key(id) else { return Ok(None) };
+        Ok(self.client.get(self.partition(), key).await?.map(|it| !it.value.is_empty()))
+    }
+
+    /// Returns false, and does nothing, if the guard fails or the change with this id has been made.
+    async fn make(&self, id: u64, guard: Guard, mut steps: Vec<Mutation>) -> Result<bool, Error> {
+        let (value, mut guards) = (if steps.is_empty() { "" } else { "1" }.into(), vec![guard]);
+        if let Some(key) = made_key(id) {
+            guards.push(Guard { key: key.clone(), condition: Condition::Absent });
+            steps.push(Mutation::PutWithTtl { key, value, ttl: MADE_KEPT_FOR });
+        }
+        Ok(steps.is_empty() || unless_raced(self.write(guards, steps).await)?.is_some())
+    }
+
     /// Returns whether it existed. It also removes one whose keys cannot be read.
-    pub async fn delete(&self) -> Result<bool, Error> {
+    pub async fn delete(&self, id: u64) -> Result<bool, Error> {
         let listed = self.client.get(GROUPS_PREFIX, self.name.clone()).await?;
         let existed = loop {
             let items = self.client.scan_prefix(self.partition(), ROSTER).await?;
-            let Some(first) = items.first() else { break false };
+            match self.made(id).await? {
+                Some(existed) if items.is_empty() => break existed,
+                Some(existed) => return Ok(existed),
+                None => {}
+            }
             if items.iter().any(|it| it.key.starts_with(MEMBERS.as_bytes())) {
                 let name = &self.name;
                 return Err(Error::Invalid(format!(
                     "the group {name} has members. Stop them first"
                 )));
             }
-            let guard =
-                Guard { key: first.key.clone(), condition: Condition::Version(first.version) };
-            if unless_raced(self.write(vec![guard], vec![DROP_ALL]).await)?.is_some() {
-                break true;
+            let (key, condition, steps) = match items.first() {
+                Some(it) => (it.key.clone(), Condition::Version(it.version), drop_state()),
+                None => (DEFINITION, Condition::Absent, Vec::new()),
+            };
+            if self.make(id, Guard { key, condition }, steps).await? {
+                break !items.is_empty();
             }
         };
         // A worker that has made it again has listed it again too.
@@ -255,7 +284,8 @@ impl Store {
         caller: &Caller,
     ) -> Result<Vec<Mutation>, Error> {
         let turn = Roster { definition: definition.clone(), ..Roster::default() }.turn();
-        let (mut start, now) = (vec![DROP_ALL, turn], WallTime::now());
+        let (mut start, now) = (drop_state(), WallTime::now());
+        start.push(turn);
         start.extend((0..definition.slices).map(|slice| caught_up(slice, now)));
         if from_now {
             let mut slices = vec![Positions::new(); definition.slices as usize];
@@ -306,7 +336,14 @@ impl Store {
     }
 }
 
-const DROP_ALL: Mutation = Mutation::DropKeys { prefix: Bytes::new() };
+fn drop_state() -> Vec<Mutation> {
+    [ROSTER, CURSORS, CAUGHT_UP].map(|it| Mutation::DropKeys { prefix: it.into() }).into()
+}
+
+/// `None` for a caller that gave no id.
+fn made_key(id: u64) -> Option<Bytes> {
+    (id != 0).then(|| format!("{MADE}{id:016x}").into())
+}
 
 /// `None` if a guard failed.
 fn unless_raced<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
