@@ -143,6 +143,7 @@
 - [An import guessed, a window at a time, which file it was looking at](import-guessed-a-window-at-a-time.md)
 - [An import took an edited file for the next one](import-guessed-at-a-further-file.md)
 - [An import repeated records after a first line was edited](import-repeated-an-edited-file.md)
+- [An increment was taken with another set of keys](increment-took-other-keys.md)
 - [`init` accepted nodes that advertised one address](init-accepted-a-shared-address.md)
 - [`init` founded a new cluster on top of old data](init-founded-over-old-data.md)
 - [`changes --once` exited with 0 when it was stopped early](interrupted-once-exited-with-0.md)

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use flotilla_known_issue::known_issue;
+
 use crate::backup::{files_named, new_cluster, new_directory, noise};
 use crate::harness::{read_all, run};
 
@@ -69,4 +71,23 @@ async fn a_key_takes_no_plain_backup_for_an_encrypted_one() {
         let line = format!("{command} {} --key-file {}", directory.display(), key.display());
         cluster.run(&line).await.fails(1, "is not encrypted");
     }
+}
+
+#[tokio::test]
+#[known_issue("increment-with-other-keys", fails_with = "the spare key does not open it")]
+async fn an_increment_is_refused_unless_each_of_the_backups_keys_opens_it() {
+    let ((parent, directory), cluster) = (new_directory(), new_cluster(1, 1).await);
+    let [daily, spare, both] = ["daily", "spare", "both"].map(|it| parent.path().join(it));
+    for file in [&daily, &spare] {
+        fs::write(file, run("cert backup-key").await.text()).unwrap();
+    }
+    fs::write(&both, [&daily, &spare].map(|it| fs::read(it).unwrap()).concat()).unwrap();
+    let with = |command: &str, key: &std::path::Path| {
+        format!("{command} {} --key-file {}", directory.display(), key.display())
+    };
+    cluster.run(&with("backup", &both)).await.text();
+    cluster.run("append room messages later").await.text();
+    cluster.run(&with("backup --incremental", &daily)).await;
+    let opened = run(&with("restore --verify-only", &spare)).await;
+    assert!(opened.status == Some(0), "the spare key does not open it: {}", opened.stderr);
 }
