@@ -94,6 +94,8 @@ type Client struct {
 
 	clusterID   string // Empty until a node has answered.
 	staleRoutes chan struct{}
+	// By how long the first routes took. See dialLimit.
+	crowdedUntil time.Time
 	// The latest that any node has been in. It changes only under mu.
 	epoch atomic.Uint32
 	// The address that last gave routes, or served a feed.
@@ -161,10 +163,12 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 	}
 	// Seeds that lose the race may still be using the other client.
 	scout := &Client{options: options, name: name, seeds: seeds}
+	began := time.Now()
 	known, err := scout.discover(ctx)
 	if err != nil {
 		return nil, err
 	}
+	c.crowdedUntil = time.Now().Add(min(4*time.Since(began), options.Timeout))
 	if known, err = scout.orBetter(ctx, known, seeds); err != nil {
 		return nil, fmt.Errorf("flotilla: connecting: %w", err)
 	}

@@ -80,7 +80,7 @@ type link struct {
 func newLink(c *Client, addr string) *link {
 	l := &link{
 		client: c, addr: addr, wake: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
-		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, silenceLimit: hangUpAfter, served: time.Now(),
+		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, silenceLimit: c.dialLimit(), served: time.Now(),
 	}
 	l.ctx, l.close = context.WithCancel(c.ctx)
 	l.alive, l.endAlive = context.WithCancel(l.ctx)
@@ -165,11 +165,15 @@ func pauseForACrowd(took time.Duration) time.Duration {
 	return backoff(1, 4*took+time.Millisecond, 2*time.Second)
 }
 
+// dialLimit is how long a dial may go unanswered. It is longer just after a slow start, which shows a crowd
+// at the door. A client that hung up then would lose its place, and its next dial would slow all the others.
+func (c *Client) dialLimit() time.Duration { return max(hangUpAfter, time.Until(c.crowdedUntil)) }
+
 // run is a goroutine.
 func (l *link) run() {
 	for failures := 1; l.ctx.Err() == nil; failures++ {
 		ctx, hangUp := context.WithCancelCause(l.ctx)
-		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), hangUpAfter })
+		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), l.client.dialLimit() })
 		dialled := time.Now()
 		hangUp(l.receive(ctx))
 		var wasTurnedAway bool
@@ -226,6 +230,7 @@ func (l *link) receive(ctx context.Context) error {
 			now := time.Now()
 			if l.store == nil {
 				l.store, l.subscriptions, l.window, l.used = store, pb.NewSubscriptionsClient(conn), newWindow(), now
+				l.silenceLimit = min(l.silenceLimit, hangUpAfter)
 				go l.transmit(ctx, stream)
 			}
 			l.hear(now)

@@ -27,6 +27,7 @@ const (
 	// stagger is the head start that each seed has over the next.
 	stagger = 50 * time.Millisecond
 	// A seed that has not answered by then is asked on a second connection, which a load balancer may send elsewhere.
+	// Several seeds stand in for each other, so each of them waits longer.
 	secondTryAfter = time.Second
 	// The pause before a seed is asked again grows from the first to the second, so that a crowd thins out.
 	firstRetryPause, longestRetryPause = 200 * time.Millisecond, time.Second
@@ -116,27 +117,14 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	found, failed := make(chan *routes, len(c.seeds)), make(chan error, len(c.seeds))
-	keepAsking := func(seed string, pause time.Duration) error {
-		last, began := unanswered(errSilent), time.Now()
-		// A node may be a moment late with a name that has just been printed.
-		mayChange := func() bool { return !isFinal(last) || isAboutTheName(last) && time.Since(began) < secondTryAfter }
-		for failures := 1; mayChange() && sleep(ctx, pause); failures++ {
-			pause = backoff(failures, firstRetryPause, longestRetryPause)
-			fresh, failure := c.fetchTwice(ctx, seed)
-			if failure == nil {
-				found <- fresh
-				<-ctx.Done()
-			} else if ctx.Err() == nil {
-				last = failure
-			}
-		}
-		if why := whyUnresolved(seed); why != nil {
-			last = unanswered(why)
-		}
-		return errorFrom(seed, last)
-	}
 	for i, seed := range c.seeds {
-		go func() { failed <- keepAsking(seed, stagger*time.Duration(i)) }()
+		go func() {
+			if fresh, err := c.keepAsking(ctx, seed, stagger*time.Duration(i)); err == nil {
+				found <- fresh
+			} else {
+				failed <- err
+			}
+		}()
 	}
 	var errs []error
 	for range c.seeds {
@@ -150,24 +138,53 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 	return nil, fmt.Errorf("flotilla: connecting: %w", errors.Join(errs...))
 }
 
-// fetchTwice asks for routes, and if no answer comes soon, on a second connection too. It fails once both have.
-func (c *Client) fetchTwice(ctx context.Context, seed string) (*routes, *pb.Error) {
+// keepAsking asks one seed, after a pause, until it answers or refuses for good, or ctx ends.
+//
+// One connection waits for as long as ctx lasts. In a crowd every answer is slow, and clients that gave up their
+// places and dialled again would keep each other out. While that one is silent, others are tried beside it.
+func (c *Client) keepAsking(ctx context.Context, seed string, pause time.Duration) (*routes, error) {
 	type answer struct {
-		fresh   *routes
-		failure *pb.Error
+		fresh     *routes
+		failure   *pb.Error
+		isPatient bool
 	}
 	answers := make(chan answer, 2)
-	ask := func() {
-		fresh, failure := c.fetchRoutes(ctx, seed, nil)
-		answers <- answer{fresh, failure}
+	ask := func(limit time.Duration, isPatient bool) {
+		fresh, failure := c.fetchRoutes(ctx, seed, nil, limit)
+		answers <- answer{fresh, failure, isPatient}
 	}
-	second := time.AfterFunc(secondTryAfter, ask)
-	go ask()
-	it := <-answers
-	if hasBegun := !second.Stop(); hasBegun && it.failure != nil {
-		it = <-answers
+	last, began, failures := unanswered(errSilent), time.Now(), 0
+	// A node may be a moment late with a name that has just been printed.
+	mayChange := func() bool { return !isFinal(last) || isAboutTheName(last) && time.Since(began) < secondTryAfter }
+	var hasPatient, hasOther bool
+	for next := time.After(pause); ctx.Err() == nil && (hasPatient || hasOther || mayChange()); {
+		select {
+		case <-next:
+			switch {
+			case !mayChange():
+			case !hasPatient:
+				hasPatient, next = true, time.After(min(secondTryAfter*time.Duration(len(c.seeds)), fetchLimit))
+				go ask(c.options.Timeout, true)
+			case !hasOther:
+				hasOther = true
+				go ask(fetchLimit, false)
+			}
+		case it := <-answers:
+			if it.failure == nil {
+				return it.fresh, nil
+			} else if ctx.Err() == nil {
+				last = it.failure
+			}
+			hasPatient, hasOther = hasPatient && !it.isPatient, hasOther && it.isPatient
+			failures++
+			next = time.After(backoff(failures, firstRetryPause, longestRetryPause))
+		case <-ctx.Done():
+		}
 	}
-	return it.fresh, it.failure
+	if why := whyUnresolved(seed); why != nil {
+		last = unanswered(why)
+	}
+	return nil, errorFrom(seed, last)
 }
 
 // keepRoutesFresh ignores failures: routes that stay stale are noted again.
@@ -190,7 +207,7 @@ func (c *Client) keepRoutesFresh() {
 				source, open = l.addr, l.store
 			}
 		})
-		first, failure := c.fetchRoutes(c.ctx, source, open)
+		first, failure := c.fetchRoutes(c.ctx, source, open, fetchLimit)
 		if failure != nil {
 			if took := time.Since(began); took < fetchLimit {
 				sleep(c.ctx, pauseForACrowd(took))
@@ -208,7 +225,7 @@ func (c *Client) keepRoutesFresh() {
 }
 
 // askForRoutes dials addr, unless it is given a store that leads there.
-func (c *Client) askForRoutes(ctx context.Context, addr string, store pb.StoreClient, since uint64) (*pb.RoutesReply, *pb.Error) {
+func (c *Client) askForRoutes(ctx context.Context, addr string, store pb.StoreClient, since uint64, limit time.Duration) (*pb.RoutesReply, *pb.Error) {
 	if store == nil {
 		conn, err := c.dial(addr, new(atomic.Int64))
 		if err != nil {
@@ -217,7 +234,7 @@ func (c *Client) askForRoutes(ctx context.Context, addr string, store pb.StoreCl
 		defer conn.Close()
 		store = pb.NewStoreClient(conn)
 	}
-	ctx, cancel := context.WithTimeout(c.withHeaders(ctx, ""), fetchLimit) // Any node will do.
+	ctx, cancel := context.WithTimeout(c.withHeaders(ctx, ""), limit) // Any node will do.
 	defer cancel()
 	var trailer metadata.MD
 	reply, err := store.Routes(ctx, &pb.RoutesRequest{SinceVersion: since}, grpc.Trailer(&trailer))
@@ -230,8 +247,8 @@ func (c *Client) askForRoutes(ctx context.Context, addr string, store pb.StoreCl
 	return reply, nil
 }
 
-func (c *Client) fetchRoutes(ctx context.Context, addr string, store pb.StoreClient) (*routes, *pb.Error) {
-	reply, failure := c.askForRoutes(ctx, addr, store, 0)
+func (c *Client) fetchRoutes(ctx context.Context, addr string, store pb.StoreClient, limit time.Duration) (*routes, *pb.Error) {
+	reply, failure := c.askForRoutes(ctx, addr, store, 0, limit)
 	if failure != nil {
 		return nil, failure
 	}

@@ -72,7 +72,7 @@ func (c *Client) orBetter(ctx context.Context, first *routes, addrs []string) (*
 	answers := make(chan answer, len(others))
 	for _, addr := range others {
 		go func() {
-			reply, _ := c.askForRoutes(survey, addr, nil, noRoutes)
+			reply, _ := c.askForRoutes(survey, addr, nil, noRoutes, fetchLimit)
 			answers <- answer{addr, reply}
 		}()
 	}
@@ -80,7 +80,7 @@ func (c *Client) orBetter(ctx context.Context, first *routes, addrs []string) (*
 		switch other := <-answers; {
 		case other.reply == nil:
 		case c.name != "" && other.reply.Name == c.name:
-			better, failure := c.fetchRoutes(ctx, other.addr, nil)
+			better, failure := c.fetchRoutes(ctx, other.addr, nil, fetchLimit)
 			if failure != nil {
 				return nil, errorFrom(other.addr, failure)
 			}

@@ -43,3 +43,23 @@ Two things would help, and neither was built. A connection that is still in its 
 
 **Later,** a handshake lost [a round trip and most of its CPU](../bugs/every-handshake-used-p384.md). All 500 then got in within 5 s in six runs of seven, on two cores of a busy machine, so the issue is still open.
 Nearby, 2,000 clients of the Rust library were all answered 1.8 and 2.8 s after they started together. When one of their three nodes was killed and started again, it had all their connections back within 1.0 s, and no call failed. That was one run, at 5,000 writes/s.
+
+## The Go client gave up its place
+
+On `12ceae63` the 1,000 Go clients failed again: 354 to 444 wrote, in three runs on two quiet cores. The one run in which all had written was a narrow escape, or on quicker cores.
+A dial costs the Go client over 1 ms of CPU, so the crowd's own dials made every answer take more than 2 s. Each client then hung up and dialled again, to all three replicas. Of 19,000 connections, about 9,000 ended that way.
+
+| Change | Clients that wrote, in each run | Connections |
+|---|---|---|
+| None | 380, and with a name in the address 560 | 17,000 |
+| The first connection to each seed waits for the whole timeout, and others are tried beside it | 982, and with a name 1,000 | 16,000 to 18,000 |
+| That, and with three seeds the second try waits 3 s in place of 1 s | 226, 293, 421, 1,000 | 10,000 to 19,000 |
+| Only this: a link's dial may wait four times as long as the first routes took | 931, 1,000, 1,000, 1,000 | 13,000 to 16,000 |
+| **All three** | 1,000 in four runs of four, in 6.3 to 7.4 s | 9,000 |
+
+The first guess was that a client with no name, which now asks every address, had tipped it over. It does add 2,000 connections, but the crowd failed with a name too. The second row's good figures were probably luck, since the third has the same change.
+
+A dial limit that doubles after each failure was not built, since it would also slow the return from an ordinary cut. The chosen limit is the usual 2 s unless the first routes took over 0.5 s, and it lapses within one timeout.
+
+**The cost:** if a seed refuses for good on a second connection while its first is silent, `Connect` now says so only at its timeout. The other clients were not changed, and no crowd of them was tried on two cores.
+The tests are in `clients/go/crowd_test.go`.
