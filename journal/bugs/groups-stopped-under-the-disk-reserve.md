@@ -15,4 +15,6 @@
 
 **The limits.** Below half of the reserve a group stops as before, and deletes go on. If the group's shard also has a gateway's stream with a TTL, its time stands still for want of room, so by reading a lease does not run out there. A member that leaves or hangs up still hands its slices on, but one whose node dies does not.
 
-**Test.** The story `a_consumer_group_keeps_its_state_until_half_of_the_reserve_is_spent`.
+**Test.** The story `a_consumer_group_keeps_its_state_until_half_of_the_reserve_is_spent`. On real processes, with three quarters of the reserve left, a new group got none of three records before the fix, and all of them after it.
+
+Of 3,000 fresh seeds, 961165 failed as `not back on the fast path`: two of nine probes did not take it. It fails alike on `12ceae63`, without this change, and was not traced.
