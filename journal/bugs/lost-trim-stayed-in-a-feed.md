@@ -19,6 +19,7 @@ Looking for the same mistake found three more. A new list of rules for maximum a
 The last has a trap. A skip is owed until the next write, so the new history's time could pass the lost one's while both had the same counter. A shard in which anything may expire therefore skips before its time goes on.
 
 **What remains.** A backup has no such time. If it was taken in a lost history in which the shard had no write, records that had rightly expired by then stay out of its increments, even if their age is raised after the return.
+That is `increment-lacks-revived-records`. Refusing an increment from the start of a skip would close it, by reading, but each idle shard with ages would then be copied in full after every restart of all nodes. Sending the backup's time with its counter would not have that cost.
 
 **Tests.** `neither_a_feed_nor_an_increment_goes_on_from_a_trim_or_a_rule_which_a_return_to_copies_undid` and `a_feed_that_saw_records_expire_in_time_which_a_return_to_copies_undid_gets_a_reset`.
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_shard::feed::{PageRequest, Position};
 use flotilla_shard::{CheckedChunk, Command, EngineError, Leap, MemEngine, Read, STRIDE};
 use flotilla_types::feed::Kind;
@@ -384,6 +385,27 @@ fn a_feed_that_saw_records_expire_in_time_which_a_return_to_copies_undid_gets_a_
         shard.reload();
     }
     assert_eq!(shard.positions(), [1, 2, 3]);
+}
+
+/// The backup was taken in the lost history, and so lacks the records.
+#[test]
+#[known_issue("increment-lacks-revived-records", fails_with = "the backup would never get them")]
+fn no_increment_goes_on_from_an_expiry_which_a_return_to_copies_undid() {
+    let age =
+        |seconds| Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(seconds)) };
+    let [mut lost, mut shard] = [(); 2].map(|_| {
+        let mut shard = with_records(3);
+        write(&mut shard, age(100)).unwrap();
+        shard
+    });
+    lost.wait(Duration::from_secs(120));
+    lost.propose(Command::tick()).unwrap();
+    assert_eq!(lost.positions(), []);
+
+    elect(&mut shard, Some(0));
+    write(&mut shard, age(1000)).unwrap();
+    assert_eq!(shard.positions(), [1, 2, 3]);
+    assert!(!allows_increment(&mut shard, lost.shard.counter()), "the backup would never get them");
 }
 
 /// One lost cursor lies among the shard's records, and the other beyond its backup.
