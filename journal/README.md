@@ -220,6 +220,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The shapes, with calls as rows](runs/shapes-with-rows.md) | None: measured | |
 | [Watches that resume](decisions/watches-that-resume.md) | Memory keeps the latest deletes, and a header says which names have had TTLs, so a failover sends only the difference | |
 | [Fair shares by user](decisions/fair-shares.md) | A user has a share of the budget, and a window of bytes inside the host while others call too | Only a share; refusals beyond a window; a rate with feedback: on paper |
+| [Turns by user in the front end](decisions/fair-turns.md) | Connections still take turns, since allowances by user refused a load that had held | An allowance of bytes in each round: built, and kept as [a patch](decisions/fair-turns.patch) |
 | [Users live in the map](decisions/users-in-the-map.md) | Users are part of the map, a revoked name stays revoked, and backups hold none | Keys in the directory's shard; a partition; signed tokens: on paper |
 | [The audit log](decisions/audit-log.md) | Three rings of files on the node that took the call, filled from the schema | The ordinary log; a partition; a user in each command: on paper |
 | [Slow requests](decisions/slow-requests.md) | Notes for the first 16 calls of a part, and stages worked out afterwards | A ring of recent calls; stamps on every entry: on paper |

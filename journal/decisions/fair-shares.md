@@ -86,4 +86,4 @@ This is CPU for each write on 4,000 shards, in three alternating runs of 6 s. Th
 - `patient-callers-win` is mended only between users that both call the node. A newcomer in the simulator still got 9 of 50 writes through, behind seconds of writes that were inside before it came.
 - With distant peers a flood's rate is a sawtooth, since the target falls until the host idles. In the model it gets at least 70% of the capacity at up to 100 ms, and half at 200 ms.
 - A node that only the flood calls holds nothing back.
-- The front end takes connections in turn, whoever's they are, so a flood of unary calls still fails a quiet user.
+- The front end takes connections in turn, whoever's they are, so a flood of unary calls still fails a quiet user. [Turns by user](fair-turns.md) were tried later, and not taken.

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use flotilla_client::{Client, Options};
+use flotilla_known_issue::known_issue;
 use flotilla_proto::error_from_status;
 use flotilla_types::{Error, Limit};
 use futures::future::join_all;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::*;
-use crate::harness::{eventually, read_all};
+use crate::harness::{eventually, finish, flotilla, read_all};
 
 async fn client(secured: &Secured, token: &str) -> Client {
     let options = Options { timeout: PATIENCE, dialer: secured.token(token), ..Options::default() };
@@ -117,4 +119,36 @@ async fn writes_that_wait_at_the_turnstile_take_effect_once_though_a_node_is_kil
         let made = (0..EACH).map(|number| (positions[number], format!("{number:0500}").into()));
         assert!(found.eq(BTreeSet::from_iter(made)), "{room} differs");
     }
+}
+
+/// The nodes share one core, which the flood is far beyond.
+#[tokio::test]
+#[known_issue("flood-delays-a-quiet-user", fails_with = "the quiet user's p99", sometimes)]
+async fn a_quiet_user_is_answered_within_25_ms_beside_a_flood_of_unary_calls() {
+    let mut secured = Secured::start().await;
+    let loud = secured.cluster.run("user add loud --role write").await.text();
+    let quiet = secured.cluster.run("user add quiet --role write").await.text();
+    let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set((0..CpuSet::MAX_CPU).find(|&it| all.is_set(it)).unwrap());
+    secured.cluster.kill(0..3);
+    sched_setaffinity(None, &one).unwrap();
+    secured.cluster.restart_all();
+    sched_setaffinity(None, &all).unwrap();
+    secured.cluster.await_whole().await;
+
+    let bench = async |token: &str, load: &str| {
+        let (addr, kind) = (secured.cluster.address(), "--workload crowd --unary --threads 1");
+        let times = "--warmup 1s --duration 3s --timeout 2s";
+        let mut bench = flotilla(&format!("bench --addr {addr} {kind} {times} {load} --json"));
+        bench.env("FLOTILLA_TLS_CA", secured.cluster.certs().join("ca.crt"));
+        bench.env("FLOTILLA_TOKEN", token);
+        serde_json::from_str::<serde_json::Value>(&finish(bench).await.stdout).ok()
+    };
+    let (flood, quiet) = tokio::join!(
+        bench(&loud, "--rate 20000 --connections 20"),
+        bench(&quiet, "--rate 200 --connections 1")
+    );
+    assert!(flood.iter().chain(&quiet).all(|it| it["wrong_answers"] == 0), "{flood:?} {quiet:?}");
+    let p99_ms = flood.and(quiet).and_then(|it| it["write_p99_ms"].as_f64());
+    assert!(p99_ms.is_some_and(|it| it <= 25.0), "the quiet user's p99 was {p99_ms:?} ms");
 }
