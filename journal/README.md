@@ -235,6 +235,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [One measure of slowness](decisions/one-measure-of-slowness.md) | Tried in four variants, and not kept: 5 to 10 stories failed | |
 | [Failures at the peak again](runs/the-peak-again.md) | Twelve nodes, `fleet`, a flood and 1,000 nodes, and the questions for separate machines | |
 | [The shapes, on two threads](runs/shapes-on-two-threads.md) | None: measured | |
+| [The figures of format 7](runs/figures-of-format-7.md) | None: every run behind the performance page, and each target beside what was measured | |
+| [The figures of release 0.2](runs/performance-of-0.2.md) | None: the performance page as it stood before | |
 | [A new reader](runs/a-new-reader.md) | The manual is rewritten in plain sentences. A second reading of the changed tests, and the code's counts | A cap on the manual's words |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.

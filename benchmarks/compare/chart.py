@@ -1,4 +1,4 @@
-"""Draws docs/performance.svg from results.jsonl. Usage: chart.py [RESULTS [SVG]]"""
+"""Draws journal/runs/performance-of-0.2.svg from results.jsonl. Usage: chart.py [RESULTS [SVG]]"""
 
 import json
 import statistics
@@ -96,7 +96,7 @@ def draw(results):
     ])
 
 
-def main(results=HERE / "results.jsonl", svg=HERE / "../../docs/performance.svg"):
+def main(results=HERE / "results.jsonl", svg=HERE / "../../journal/runs/performance-of-0.2.svg"):
     lines = Path(results).read_text().splitlines()
     Path(svg).write_text(draw([json.loads(line) for line in lines if line]), encoding="utf-8")
 

@@ -1,6 +1,6 @@
 # The last round of figures
 
-Every run behind [the performance page](../../docs/performance.md), on 32-core AMD EPYC virtual machines with one disk, which ran nothing else.
+Every run behind [the figures of release 0.2](performance-of-0.2.md), on 32-core AMD EPYC virtual machines with one disk, which ran nothing else.
 "Waited" is how long the virtual cores waited for their host, summed over the cores.
 
 ## The final code
@@ -140,7 +140,7 @@ Under TLS the release had its own generator, since the new one's followers miss 
 - **Overload, on a tmpfs, once.** All of 210,000, 240,000 and 280,000 writes/s were served for 8 s, at 46, 91 and 197 ms. So the capacity is higher, and the surge of 559,000 was under twice it.
   Its ten seconds served 333, 344, 318, 352, 353, 279, 342, 279, 349 and 270 thousand. At 112,000 the next second still failed, and the nine after it were within 14 ms.
 - **300 idle nodes** took 1.67 cores against 1.29, and 31 threads each against 24. With shared pages split, each took 26 MB against 20. The median node took 0.56 s of CPU to start, against 0.19.
-- `drills idle mass-failover --holds 100000 --runs 2` gave [the page's figures](../../docs/performance.md#failures-and-overload), with no error. On 400 shards an idle node took 0.004 core and 38 MB, against 0.003 and 30.
+- `drills idle mass-failover --holds 100000 --runs 2` gave [the page's figures](performance-of-0.2.md#failures-and-overload), with no error. On 400 shards an idle node took 0.004 core and 38 MB, against 0.003 and 30.
 - Beside those drills, `9c1ec62` held 61,875 writes/s of `chat`, missed 64,687, and peaked at 116,589. It did not take turns with the present build.
 
 Time ran out before 17 nodes, 1,000 idle nodes, restarts and the aged store.
