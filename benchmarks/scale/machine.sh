@@ -44,7 +44,9 @@ node() {
   floor serve "${LISTEN:-0.0.0.0}:7500" "$data" >/dev/null &
   flotilla node --data-dir "$data/node" --listen "${LISTEN:-0.0.0.0}:7400" --advertise "$host:7400" --http "$http" \
     --join "$(with_port "$seeds" 7400)" --rack "$rack" "${trust[@]}" "${@:6}" 2>>"$results/node.log" &
-  FLOTILLA_TOKEN=$token python3 -B "$(dirname "$0")/../compare/sampler.py" $! "$http" "$data/node" >>"$results/node.jsonl" &
+  local pid=$! compare=${0%/*}/../compare
+  FLOTILLA_TOKEN=$token python3 -B "$compare/sampler.py" $pid "$http" "$data/node" >>"$results/node.jsonl" &
+  python3 -B "$compare/time_on_machines.py" watch $pid "$data" >>"$results/time.jsonl" &
   wait
 }
 
