@@ -179,6 +179,7 @@ impl Ledger {
             }
             _ => {}
         }
+        self.tally.waits.count(reply);
         self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
     }
 

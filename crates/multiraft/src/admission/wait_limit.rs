@@ -12,11 +12,14 @@
 //! queue. It goes by the median write, so a few stuck shards do not refuse the others' writes.
 //!
 //! All wait in one queue. So on a busy host a connection with many in flight gets no more patience than the
-//! others have: 5 s, or the timeout of a quiet one once a long queue has stood for a second.
+//! others have: 5 s, or the timeout of a quiet one once a long queue of writes has stood for a second. A queue
+//! that is mostly reads does not count. They are not rationed, so they would take all the room that writes gave up.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+
+use crate::Reply;
 
 /// From this share of its time in turns to that, a host goes from idle to busy.
 const BUSY: [f64; 2] = [0.35, 0.6];
@@ -105,16 +108,27 @@ impl WaitLimit {
     }
 }
 
-/// The requests that were ahead of each of some writes, itself included, and its wait.
+/// What has finished in one interval.
 #[derive(Default)]
-pub struct Samples(Vec<(usize, Duration)>);
+pub struct Samples {
+    /// The requests that were ahead of each of some writes, itself included, and its wait.
+    waits: Vec<(usize, Duration)>,
+    /// How many more reads there were than writes.
+    excess_reads: isize,
+}
 
 impl Samples {
     #[inline]
     pub fn record(&mut self, ahead: usize, wait: Duration) {
-        if self.0.len() < MOST_SAMPLES {
-            self.0.push((ahead, wait.max(Duration::from_micros(1))));
+        if self.waits.len() < MOST_SAMPLES {
+            self.waits.push((ahead, wait.max(Duration::from_micros(1))));
         }
+    }
+
+    #[inline]
+    pub fn count(&mut self, reply: &Reply) {
+        let is_read = matches!(reply, Reply::Answer(_) | Reply::Page(_));
+        self.excess_reads += isize::from(is_read) - isize::from(reply.ends_a_proposal());
     }
 }
 
@@ -131,15 +145,18 @@ pub struct Waits {
     host_share: f64,
     /// The last median wait, if next to nothing was in flight then.
     short_wait: Option<Duration>,
-    /// For how long `queued` has been long.
+    /// For how long `queued` has been long, and mostly of writes.
     crowded_for: Duration,
+    /// Of the requests that have finished since the last `adapt`, how many more were reads than writes.
+    excess_reads: isize,
     /// The shortest timeout of a quiet connection lately, and how long ago that was.
     quiet_caller: Option<(Duration, Duration)>,
 }
 
 impl Waits {
     pub fn add(&mut self, samples: Samples) {
-        self.samples.extend(samples.0);
+        self.samples.extend(samples.waits);
+        self.excess_reads += samples.excess_reads;
     }
 
     pub fn adapt(
@@ -192,8 +209,9 @@ impl Waits {
     }
 
     fn others_patience(&mut self, limit: &WaitLimit, elapsed: Duration) -> Duration {
-        self.crowded_for =
-            if self.queued > LONG_WAIT { self.crowded_for + elapsed } else { Duration::ZERO };
+        let is_mostly_reads = std::mem::take(&mut self.excess_reads) > 0;
+        let is_crowded = self.queued > LONG_WAIT && !is_mostly_reads;
+        self.crowded_for = if is_crowded { self.crowded_for + elapsed } else { Duration::ZERO };
         let newest = limit.quiet_timeout.lock().expect("nothing panics under it").take();
         let kept = self.quiet_caller.map(|(timeout, age)| (timeout, age + elapsed));
         let kept = kept.filter(|&(_, age)| age < QUIET_CALLER_KEPT_FOR);
@@ -212,6 +230,8 @@ impl Waits {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_types::{Answer, Error};
+
     use super::*;
 
     const fn ms(millis: u64) -> Duration {
@@ -252,6 +272,27 @@ mod tests {
             }
             assert_eq!([200, 10_000].map(|it| limit.most_in_flight(ms(it))), expected, "{name}");
         }
+    }
+
+    #[test]
+    fn a_hasty_caller_hurries_the_others_only_while_the_queue_is_mostly_writes() {
+        let patience_beside = |reads_per_write: usize| {
+            let (limit, mut waits) =
+                (WaitLimit::default(), Waits { host_share: 1.0, ..Waits::default() });
+            for _ in 0..20 {
+                let mut samples = Samples::default();
+                samples.record(1000, ms(300));
+                samples.count(&Reply::Failed(Error::Interrupted));
+                (0..reads_per_write)
+                    .for_each(|_| samples.count(&Reply::Answer(Answer::Item(None))));
+                waits.add(samples);
+                limit.note_quiet_caller(ms(100));
+                limit.on_refusal();
+                waits.adapt(&limit, 1000, 1.0, ms(100));
+            }
+            limit.shared_patience()
+        };
+        assert_eq!([0, 3].map(patience_beside), SHARED_PATIENCE.map(Some));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Seed, Shape, Sim, WriteNo, ms, secs};
-use flotilla_types::{Condition, Guard, Limit, Mutation, ShardId};
+use flotilla_types::{Condition, Guard, Limit, Mutation, Query, ShardId};
 
 use crate::{ROOM, append, cast, tell};
 
@@ -258,4 +258,41 @@ fn assert_hasty_caller_is_served(users: u64) {
     // The story above times the backlog that the flood leaves.
     sim.run_for(secs(7));
     assert!(2 * served >= hasty.len(), "it was shut out: {served} of {}", hasty.len());
+}
+
+/// A write takes longer here than the hasty caller allows, so no refusal can help that one.
+#[test]
+fn reads_do_not_keep_writes_out_after_a_flood_beside_a_hasty_caller() {
+    let (shape, apply_time) = (Shape::plain(3, SHARDS), secs(1) / CAPACITY_PER_S as u32);
+    let shape = Shape { apply_time, cpu_share: 0.9, ..shape.with_checkpoints_of(16 << 20) };
+    let mut sim = Sim::new(Seed(0), shape);
+    for (a, b) in [(0, 1), (1, 2), (0, 2)] {
+        sim.inject(Fault::LongLink(sim.nodes()[a], sim.nodes()[b], ms(30)));
+    }
+    let mut last_writes = Vec::new();
+    for step in 0..12_000 {
+        let shard = ShardId(step / 5 % SHARDS);
+        let leader = sim.leader(shard).unwrap_or(sim.map().replicas(shard)[0]);
+        let query = Query::Get { partition: sim.partition_in(shard), key: "topic".into() };
+        sim.ask_as(CLIENT, leader, query);
+        let is_flood = step < 3000;
+        if is_flood || step % 5 == 0 {
+            let write = append_of(&mut sim, shard);
+            sim.send_as_with_timeout(CLIENT, leader, write, secs(10));
+            last_writes.extend((step >= 9000).then_some(write));
+        }
+        if step % 101 == 0 {
+            let write = append_of(&mut sim, shard);
+            sim.send_as_with_timeout(CLIENT + 1, leader, write, ms(100));
+        }
+        sim.run_for(ms(1));
+    }
+    sim.run_for(secs(1));
+    let served = last_writes.iter().filter(|&&write| sim.is_acknowledged(write)).count();
+    // They are not retried, so a change of leader costs a few.
+    assert!(
+        100 * served >= 95 * last_writes.len(),
+        "writes are still refused: {served} were served"
+    );
+    sim.finish();
 }
