@@ -26,7 +26,7 @@ export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false RUST_BACK
 mkdir -p "$copy"
 parts=(crates clients proto workloads deploy docs)
 rm -rf "${parts[@]/#/$copy/}"
-cp -R .cargo Cargo.toml Cargo.lock "${parts[@]}" "$copy"
+cp -R .cargo Cargo.toml Cargo.lock CONTRIBUTING.md "${parts[@]}" "$copy"
 python=$PWD/target/venv/bin/python
 cd "$copy"
 
@@ -40,10 +40,12 @@ simulate() {
 }
 
 # Cargo's flag for the one program that holds a test, so that a package's others are not built for each bug.
+# A `mod.rs` could belong to any of them.
 program_of() {
     local folder=${1#flotilla-}
     grep -rlE "fn \w*${2##*:}" "crates/${folder/flotilla/cli}" --include='*.rs' |
-        sed -E 's|^crates/[^/]+/tests/([^/.]+).*|--test=\1|; s|^crates/.*|--lib|' | sort -u
+        sed -E 's|^crates/[^/]+/tests/[^/]+/mod\.rs|--tests|
+                s|^crates/[^/]+/tests/([^/.]+).*|--test=\1|; s|^crates/.*|--lib|' | sort -u
 }
 
 run_test() {
