@@ -98,6 +98,20 @@ fn writes_resume_though_a_needed_leader_is_sent_more_large_values_than_its_link_
 }
 
 #[test]
+#[known_issue("large-write-blocks", stalls_up_to = 8, sometimes)]
+fn writes_resume_behind_a_value_whose_pieces_crawl_from_the_leader() {
+    for seed in [4_000_050_931_365, 4_000_050_007_674] {
+        run_seed(Seed(seed), Detail::Nothing);
+    }
+}
+
+#[test]
+#[known_issue("slow-leader-kept", stalls_up_to = 15, sometimes)]
+fn writes_resume_though_a_leader_in_a_joint_step_is_heard_promptly_by_one_voter_alone() {
+    run_seed(Seed(4_000_170_931_286), Detail::Nothing);
+}
+
+#[test]
 #[known_issue("unexplained-delays", stalls_up_to = 30, sometimes)]
 fn writes_resume_beside_links_that_narrow_under_large_values() {
     for seed in [4_000_050_720_279, 4_000_050_710_429] {
