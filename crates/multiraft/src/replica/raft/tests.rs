@@ -139,6 +139,17 @@ fn the_row_and_raft_each_learn_what_the_other_knows_of_a_follower() {
     assert_eq!((next, paused), (leader.last().index.next(), false));
 }
 
+/// An idle leader takes a pong without Raft, so the simulator's seeds do not notice if this is forgotten.
+#[test]
+fn the_row_learns_from_raft_what_a_follower_has_committed() {
+    let (mut leader, from) = new_leader();
+    leader.on_durable(leader.last());
+    let (to, commit) = (leader.vote().candidate.unwrap(), leader.commit());
+    assert!(leader.follower(from).commit < commit);
+    leader.step(Message { from, to, term: Term(2), body: Body::Pong { commit } });
+    assert_eq!(leader.follower(from).commit, commit);
+}
+
 #[test]
 fn an_entry_that_replaces_a_synced_one_is_not_durable() {
     let (mut replica, from) = new_leader();
