@@ -4,6 +4,7 @@ package flotilla
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -179,6 +180,8 @@ func atAnyNode[Request, Reply any](ctx context.Context, c *Client,
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
 	patience := feedSilence // It grows, since a reset from now visits every shard.
+	_, isChange := any(request).(interface{ GetChangeId() uint64 })
+	isInDoubt := false
 	err := (&anyNode{client: c, heard: time.Now()}).run(ctx, func(ctx context.Context, addr string, _ time.Duration) *pb.Error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -189,10 +192,16 @@ func atAnyNode[Request, Reply any](ctx context.Context, c *Client,
 		line.isIdle.Store(true)
 		var trailer metadata.MD
 		if reply, err = method(pb.NewGroupsClient(line.conn), line.ctx, request, grpc.Trailer(&trailer)); err != nil {
-			return failureOf(err, trailer)
+			failure := failureOf(err, trailer)
+			isInDoubt = isInDoubt || isChange && failure.Outcome == pb.Error_OUTCOME_UNKNOWN
+			return failure
 		}
 		return nil
 	})
+	// The group keeps an ErrInvalid, which so holds for every attempt.
+	if err != nil && isInDoubt && !errors.Is(err, ErrInvalid) {
+		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("flotilla: groups: %w", err)
 	}

@@ -14,6 +14,14 @@
 
 A reset or a deletion therefore drops the group's three kinds of key, and no longer the whole partition. A retried deletion now also says rightly whether the group existed.
 
-**The limits.** A plain stub must set `change_id` itself. A call that ends in an error has written no key, so an earlier attempt of it may still take effect.
+**The limits.** A plain stub must set `change_id` itself.
 
 **Test.** `an_attempt_at_a_reset_or_a_deletion_that_arrives_after_its_retry_does_nothing`.
+
+## A refusal spoke only for its own attempt
+
+The first fix wrote its key only on success. We knew that, and put it in the manual as a limit. The same tester then showed it as a wrong answer: `groups NAME --delete` said `not applied: the group has members`, and its first attempt deleted the group once the worker had stopped. The worker came back with `--from-now`, and missed ten messages.
+
+A node now writes the key before it refuses, too, and an attempt that finds that is refused. A failure such as a lost majority cannot be stored. So a client that gives up after an unanswered attempt now says that the outcome is unknown, and no longer repeats the last refusal.
+
+**Test.** `an_attempt_at_a_reset_or_a_deletion_whose_retry_was_refused_is_refused_too`. The clients' part has no test of its own.

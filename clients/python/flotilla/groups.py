@@ -10,9 +10,11 @@ from google.protobuf.message import Message
 
 from .any_node import SILENT_SECONDS, Attempts, Call
 from .changes import Change, to_changes
+from .errors import Error
 from .pipeline import Pipeline
 from .rpc import Failure
 from .v1 import groups_pb2 as wire
+from .v1 import store_pb2 as pb
 
 
 class GroupMember(NamedTuple):
@@ -119,14 +121,24 @@ class AsyncMember:
 
 async def at_any_node(pipeline: Pipeline, method: str, request: Message) -> bytes:
     attempts, patience = Attempts(pipeline, 0), SILENT_SECONDS
+    change_id, is_in_doubt = getattr(request, "change_id", 0), False
     while True:
+        was_sent = False
         try:
             with closing(await attempts.dial()) as connection:
+                was_sent = True
                 return await connection.unary(method, request.SerializeToString(), patience, "Groups")
         except Failure as failure:
             # A reset from now visits every shard.
             patience *= 2
-            await attempts.after(failure)
+            is_in_doubt |= was_sent and failure.error.outcome == pb.Error.OUTCOME_UNKNOWN
+            try:
+                await attempts.after(failure)
+            except Error as error:
+                # The group keeps an INVALID, which so holds for every attempt.
+                if change_id and is_in_doubt and error.reason != "INVALID":
+                    raise error.in_doubt(change_id.to_bytes(16, "big")) from None
+                raise
 
 
 def to_group(it: wire.Group) -> Group:

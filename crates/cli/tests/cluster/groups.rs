@@ -572,3 +572,25 @@ async fn an_attempt_at_a_reset_or_a_deletion_that_arrives_after_its_retry_does_n
     client.append("chat/0", "messages", "last").await.unwrap();
     assert_eq!(records(&take_until(&mut member, "last").await)[0], "first");
 }
+
+#[tokio::test]
+async fn an_attempt_at_a_reset_or_a_deletion_whose_retry_was_refused_is_refused_too() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    let stub = GroupsClient::connect(format!("http://{}", cluster.addr(0))).await.unwrap();
+    let reset = v1::ResetGroupRequest { group: "push".into(), from_now: true, change_id: 1 };
+    let delete = v1::DeleteGroupRequest { group: "push".into(), change_id: 2 };
+    let refusal = stub.clone().reset_group(reset.clone()).await.unwrap_err();
+    assert!(refusal.message().contains("there is no group"), "{refusal}");
+    let mut member = client.group("push", from_now());
+    member.next().await.unwrap();
+    let refusal = stub.clone().delete_group(delete.clone()).await.unwrap_err();
+    assert!(refusal.message().contains("has members"), "{refusal}");
+    member.leave().await;
+    await_shares(&client, &[]).await;
+
+    let reset = stub.clone().reset_group(reset).await.err().map(|it| it.code());
+    let delete = stub.clone().delete_group(delete).await.err().map(|it| it.code());
+    assert_eq!([reset, delete], [Some(Code::InvalidArgument); 2]);
+    assert_eq!(client.groups().await.unwrap().len(), 1);
+}

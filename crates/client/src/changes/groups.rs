@@ -194,7 +194,7 @@ impl Client {
     /// With their members and lags, in order of name.
     pub async fn groups(&self) -> Result<Vec<Group>, Error> {
         let list = |mut node: Groups, request| async move { node.list_groups(request).await };
-        Ok(self.at_any_node(v1::ListGroupsRequest {}, list).await?.groups)
+        Ok(self.at_any_node(v1::ListGroupsRequest {}, false, list).await?.groups)
     }
 
     /// Has the group start again, from the beginning or from now. Its members join again by themselves.
@@ -202,22 +202,24 @@ impl Client {
         let reset = |mut node: Groups, request| async move { node.reset_group(request).await };
         let request =
             v1::ResetGroupRequest { group: name.into(), from_now, change_id: rand::random() };
-        self.at_any_node(request, reset).await.map(drop)
+        self.at_any_node(request, true, reset).await.map(drop)
     }
 
     /// Returns whether it existed. It fails as [`Error::Invalid`] while the group has members.
     pub async fn delete_group(&self, name: impl Into<String>) -> Result<bool, Error> {
         let delete = |mut node: Groups, request| async move { node.delete_group(request).await };
         let request = v1::DeleteGroupRequest { group: name.into(), change_id: rand::random() };
-        Ok(self.at_any_node(request, delete).await?.existed)
+        Ok(self.at_any_node(request, true, delete).await?.existed)
     }
 
     async fn at_any_node<T: Clone, Reply, F: Future<Output = Result<Response<Reply>, Status>>>(
         &self,
         message: T,
+        is_change: bool,
         call: impl Fn(Groups, Request<T>) -> F,
     ) -> Result<Reply, Error> {
         let mut attempts = Attempts { failing_since: Some(Instant::now()), ..Attempts::new() };
+        let mut is_in_doubt = false;
         loop {
             let (node, routes) = (attempts.next_node(self), self.routes());
             let mut request = self.known.history.at(node, &routes).request(message.clone());
@@ -231,7 +233,15 @@ impl Client {
             };
             match timeout(self.timeout(), attempt).await.unwrap_or(Err(Error::Interrupted)) {
                 Ok(reply) => return Ok(reply.into_inner()),
-                Err(error) => attempts.after(error, self).await?,
+                Err(error) => {
+                    is_in_doubt |= is_change && error.is_outcome_unknown();
+                    // The group keeps an `Invalid`, which so holds for every attempt.
+                    attempts.after(error, self).await.map_err(|error| match error {
+                        Error::Invalid(_) => error,
+                        _ if is_in_doubt => Error::Interrupted,
+                        _ => error,
+                    })?
+                }
             }
         }
     }

@@ -5,7 +5,7 @@
 //! roster/member/ID    a GroupMember, with the lease as its TTL. It lists the slices that the member owns
 //! cursor/SLICE        a FeedCursor. A shard that it lacks begins with a reset
 //! caught-up/SLICE     the date by which the slice's changes have been acknowledged, in milliseconds, in decimal
-//! made/ID             a reset or a deletion, for a day, even once the group has gone. It is empty if there was no group
+//! made/ID             a reset or a deletion, for a day, even once the group has gone. `1`, empty if there was no group, or `refused`
 //! ```
 //!
 //! The partition `flotilla/group/` has an empty key for each group's name, so that a listing visits no other shard.
@@ -35,6 +35,7 @@ const MEMBERS: &str = "roster/member/";
 const CURSORS: &str = "cursor/";
 const CAUGHT_UP: &str = "caught-up/";
 const MADE: &str = "made/";
+const REFUSED: &str = "refused";
 /// Far longer than an attempt that its caller has given up on can be on its way.
 const MADE_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
 
@@ -195,6 +196,29 @@ impl Store {
     }
 
     pub async fn reset(&self, from_now: bool, id: u64, caller: &Caller) -> Result<(), Error> {
+        let outcome = self.try_reset(from_now, id, caller).await.map(|()| true);
+        self.settle(id, outcome).await.map(drop)
+    }
+
+    /// Returns whether it existed. It also removes one whose keys cannot be read.
+    pub async fn delete(&self, id: u64) -> Result<bool, Error> {
+        self.settle(id, self.try_delete(id).await).await
+    }
+
+    /// A refusal is stored before it is told, or another attempt could make the change once its reason had gone.
+    async fn settle(&self, id: u64, outcome: Result<bool, Error>) -> Result<bool, Error> {
+        let (Err(Error::Invalid(_) | Error::Denied), Some(key)) = (&outcome, made_key(id)) else {
+            return outcome;
+        };
+        let absent = Guard { key: key.clone(), condition: Condition::Absent };
+        let refusal = Mutation::PutWithTtl { key, value: REFUSED.into(), ttl: MADE_KEPT_FOR };
+        match unless_raced(self.write(vec![absent], vec![refusal]).await)? {
+            Some(_) => outcome,
+            None => self.made(id).await?.map_or(outcome, Ok),
+        }
+    }
+
+    async fn try_reset(&self, from_now: bool, id: u64, caller: &Caller) -> Result<(), Error> {
         if self.made(id).await?.is_some() {
             return Ok(());
         }
@@ -211,10 +235,15 @@ impl Store {
         }
     }
 
-    /// Whether there was a group, if the change with this id has been made.
+    /// Whether there was a group, if the change with this id has been made. It fails if that has been refused.
     async fn made(&self, id: u64) -> Result<Option<bool>, Error> {
         let Some(key) = made_key(id) else { return Ok(None) };
-        Ok(self.client.get(self.partition(), key).await?.map(|it| !it.value.is_empty()))
+        match self.client.get(self.partition(), key).await? {
+            Some(it) if it.value == REFUSED => {
+                Err(Error::Invalid("another attempt at this change has been refused".into()))
+            }
+            item => Ok(item.map(|it| !it.value.is_empty())),
+        }
     }
 
     /// Returns false, and does nothing, if the guard fails or the change with this id has been made.
@@ -227,8 +256,7 @@ impl Store {
         Ok(steps.is_empty() || unless_raced(self.write(guards, steps).await)?.is_some())
     }
 
-    /// Returns whether it existed. It also removes one whose keys cannot be read.
-    pub async fn delete(&self, id: u64) -> Result<bool, Error> {
+    async fn try_delete(&self, id: u64) -> Result<bool, Error> {
         let listed = self.client.get(GROUPS_PREFIX, self.name.clone()).await?;
         let existed = loop {
             let items = self.client.scan_prefix(self.partition(), ROSTER).await?;
