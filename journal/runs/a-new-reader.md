@@ -31,6 +31,8 @@ The manual's index led to internals/raft.md, which named eight files, and said o
 
 These ran on the binary of `12ceae63`, as processes in one network namespace, once each: getting started; six secured nodes in three zones; a reserved stop; a lost zone with a reboot and a vouch; users; a consumer group; the chat and inbox examples; the gateway; an encrypted backup with an increment and a digest; restores of a room and of a cluster into twice the shards; a held set of snapshots; a move to new addresses; a recovery; a promotion; and an upgrade from 0.3, forward, back, forward and finalized. Every flag of `flotilla` that the manual names is in `--help`, and its table of metrics matched a secured node's. **Not run:** the Debian package, systemd, Docker, Kubernetes and S3.
 
+All but the promotion ran once more on `c0d9640a`, with the same outcomes.
+
 No step gave a wrong answer. Four things surprised:
 
 - With the default address, every command fails once the first node of `flotilla local` is killed, though the cluster is well. Getting started now sets all three.
@@ -59,9 +61,11 @@ The expected values of batching and of the front end's threads changed with thei
 
 The fault rig's new checks have two limits. `promote-and-fail-back` suspends the clients and waits for the far copies before it kills home, so it never judges what a promotion under load loses. `ranks-and-weights` checks that the second rack leads in the end, and not that only it ever does, and it passes without doing anything unless there are exactly three nodes, as there are in its line of `runs.txt`.
 
+A last reading covered `12ceae63` to `d40c1ff0`. No assertion was loosened there. Three new known issues are marked, and new tests carry the marks of two older stalls. The planted bug `store-forgets-follower-commit` is now caught by a unit test, and no longer by a simulator's seed.
+
 ## The shape of the code
 
-These counts come from a scan of the source text, without tests. They are no gate.
+These counts come from a scan of the source text, without tests. They are no gate. At `c0d9640a` they are the same as at `12ceae63`, but for one more constant, which is a duration.
 
 | | `8d480792` | `12ceae63` |
 |---|---|---|
