@@ -97,6 +97,40 @@ async fn a_write_with_no_id_takes_effect_once_though_the_stream_to_its_leader_br
     assert_eq!(add(0).await, count.get());
 }
 
+/// A kill at a chance moment may find no write in that state, so here the followers are frozen first.
+#[tokio::test]
+async fn a_write_with_no_id_that_its_leader_logged_and_never_answered_takes_effect_once() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(4, 4).await;
+    let leader = cluster.leader_of("lobby").await;
+    let replicas = cluster.run("locate lobby --json").await.json()["replicas"].take();
+    let replicas: Vec<usize> = serde_json::from_value(replicas).unwrap();
+    let entry = cluster.nodes().find(|node| !replicas.contains(&(node + 1))).unwrap();
+    let followers = Vec::from_iter(cluster.nodes().filter(|it| ![leader, entry].contains(it)));
+    let stub = stub(&cluster, entry).await;
+    let add = async |delta| {
+        let (partition, key) = ("lobby".into(), "k".into());
+        let add = v1::IncrementRequest { partition, key, delta, ..Default::default() };
+        stub.clone().increment(patiently(add)).await.unwrap().into_inner().counter.unwrap()
+    };
+    eventually("calls are forwarded on a stream", async || {
+        add(0).await;
+        cluster.metric(entry, ON_STREAMS).await > 0
+    })
+    .await;
+
+    followers.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
+    let fail = async {
+        sleep(Duration::from_millis(200)).await;
+        // Of the two that are left the old leader has the longer log, so what it logged is committed.
+        cluster.kill([leader, followers[0]]);
+        cluster.restart(leader);
+        cluster.signal(followers[1], Signal::CONT);
+    };
+    tokio::join!(join_all((0..10).map(|_| add(1))), fail);
+    assert_eq!(add(0).await, 10);
+}
+
 /// On the stream, every other caller's reply would wait behind it.
 #[tokio::test]
 async fn a_long_answer_is_fetched_by_a_call_of_its_own_and_seldom_read_twice() {
