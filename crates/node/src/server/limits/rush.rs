@@ -121,6 +121,7 @@ impl Drop for Newcomer {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_known_issue::known_issue;
     use tokio::time::sleep;
 
     use super::*;
@@ -145,6 +146,16 @@ mod tests {
     async fn an_honest_crowd_is_let_in_as_fast_as_there_is_room_and_no_faster() {
         let (took, most) = let_in(&Arc::default(), 1, 100).await;
         assert!(took <= Duration::from_millis(1300) && most == 200, "{took:?}, {most}");
+    }
+
+    /// The door cannot tell a peer's link from the rest, so the last in the backlog stands for one.
+    #[test]
+    #[known_issue("crowd-keeps-peers-out", fails_with = "the link waited")]
+    fn a_peers_link_gets_in_within_the_five_seconds_behind_a_slow_crowd() {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        let (took, _) = runtime.unwrap().block_on(let_in(&Arc::default(), 1, 600));
+        assert!(took < Duration::from_secs(5), "the link waited for {took:?}");
     }
 
     #[tokio::test(start_paused = true)]
