@@ -13,3 +13,9 @@
 **Cost.** That checkpoint may be up to a second later. A replay that needs many slow reads can outlast the second, and what is left is then saved as before. That was not run.
 
 **Other ways, and wrong guesses.** Waiting without a limit would keep a congested node from taking any shard's entries meanwhile. Saving a long tail in segments would bound every case, but changes the format, and was not built.
+
+## A slow restart
+
+The case that was not run is real, and is **open**. On crowded cores the same script once took 627 MiB to restart, on `c0d9640a`.
+With the node paused for 300 ms in every 330 as it restarts, it took 530 and 616 MiB, and release 0.3 took 620 twice. With no pauses, five runs took 248 to 270 MiB.
+So a node that is short of CPU can pass `memory` at a restart, if one shard has most of its replay. It was found too late for a fix or a marked test, and so has no entry in the known issues.
