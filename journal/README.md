@@ -12,6 +12,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The baseline](decisions/baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
 | [Format 7 on separate machines](runs/format-7-on-machines.md) | None: where the time goes on 300 machines, twelve large ones at the peak, and the customer's own node | Yielding to neighbours that look full: [a patch](runs/format-7-on-machines.patch) |
 | [The fixes after 0.2](runs/cost-of-the-fixes-after-0.2.md) | None: what they cost the write path, measured | |
+| [An independent check of format 7](runs/independent-check-of-format-7.md) | No loss or wrong answer in 139 runs. Crowds on 40,000 shards missed the 5 s, on crowded cores | |
 | [An independent check of format 6](runs/independent-check-of-format-6.md) | No loss or wrong answer in 39 runs | |
 | [One search](decisions/one-search.md) | One package starts every system and finds its rate, and each keeps its makers' client | A search for us and another for the peers `cb09596f`; one generator for all: on paper |
 | [Beside Kafka and JetStream](runs/rivals.md) | None: a first, noisy round. Kafka wins on 12 partitions | |
