@@ -30,7 +30,8 @@ struct Room {
     name: Bytes,
     items: BTreeMap<Bytes, Item>,
     records: Vec<Record>,
-    last_version: u64,
+    /// Every version and position that its writes were given, in order.
+    versions: Vec<u64>,
     /// The last write, when it was first sent, and what it did.
     last_write: Option<(Write, Instant, Vec<Effect>)>,
 }
@@ -121,8 +122,15 @@ impl Room {
             }
             other => unreachable!("{other:?}"),
         }
-        assert!(version > self.last_version, "{:?}: version {version} came again", self.name);
-        self.last_version = version;
+        let last = self.versions.last().copied().unwrap_or(0);
+        assert!(version > last, "{:?}: version {version} came again", self.name);
+        self.versions.push(version);
+    }
+
+    /// At or just past any version of the room's, or 0. A shard refuses a position that it has leapt over.
+    fn start(&self, rng: &mut SmallRng) -> u64 {
+        let place = rng.random_range(0..=2 * self.versions.len());
+        self.versions.get(place / 2).map_or(0, |version| version + place as u64 % 2)
     }
 
     async fn retry(&self, client: &Client) {
@@ -177,7 +185,7 @@ async fn call(client: Client, caller: usize, mut rng: SmallRng, tally: Arc<Tally
         match rng.random_range(0..10) {
             0 => room.retry(&client).await,
             1 => room.check_keys(&client, key(&mut rng), limit).await,
-            2 => room.check_log(&client, rng.random_range(0..=room.last_version), limit).await,
+            2 => room.check_log(&client, room.start(&mut rng), limit).await,
             3..5 => room.check_key(&client, key(&mut rng)).await,
             _ => room.write(&client, &mut rng).await,
         }
