@@ -243,6 +243,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Seeds and planted bugs at format 7](runs/seeds-and-planted-bugs-at-format-7.md) | Every planted bug is run, three stalls are traced, and fresh seeds | |
 | [Last attacks on format 7](runs/last-attacks-on-format-7.md) | None: four finds in what landed last, what held, and the leads that are left | |
 | [Earlier finds, on format 7](runs/old-finds-on-format-7.md) | None: 216 scripts, what was mended in them, and each failure with its cause | |
+| [The checks of the release with format 7](runs/release-checks-of-format-7.md) | The guided build trains on `crowd`, `fleet` and sealed history. The fixture of format 7, the packages and the long checks | |
 
 [bugs/](bugs/README.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
 [runs/](runs) has long runs and independent checks. [suspicions.md](bugs/suspicions.md) lists what reviews suspected, and what came of each.
