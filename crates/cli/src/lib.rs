@@ -1,10 +1,11 @@
 //! The commands of the `flotilla` binary, and what they share.
 
 /// As `eprintln!`, which would panic on a full disk, and so change the exit status.
+/// Standard error has no buffer, so the line is put together first.
 macro_rules! say {
     ($($text:tt)*) => {{
         use std::io::Write as _;
-        _ = writeln!(std::io::stderr(), $($text)*);
+        _ = std::io::stderr().write_all((format!($($text)*) + "\n").as_bytes());
     }};
 }
 

@@ -18,6 +18,9 @@ use crate::ClientOptions;
 use crate::exit::Failure;
 use crate::terminal::escaped;
 
+/// Each trip to the thread that prints waits twice for a core.
+const PRINTED_TOGETHER: usize = 64;
+
 /// Prints the logs in the order of the file. One that fails does not stop the others.
 pub async fn run(
     file: &Path,
@@ -32,19 +35,23 @@ pub async fn run(
         let pages = || read_pages(&client, &name.0, &name.1, range, limit, edits);
         (many.read(Token::of(&name.0), pages).await, name)
     };
-    let (mut pages, mut failures) =
-        (futures::stream::iter(logs).map(read).buffered(limits::MANY_READS), 0);
+    let pages = futures::stream::iter(logs).map(read).buffered(limits::MANY_READS);
+    let (mut batches, mut failures) = (pages.ready_chunks(PRINTED_TOGETHER), 0);
     let options = Arc::new(options.clone());
     let mut printed = Ok(());
     while printed.is_ok()
-        && let Some((page, name)) = pages.next().await
+        && let Some(batch) = batches.next().await
     {
-        let (was_read, options) = (page.is_ok(), options.clone());
+        let failed = batch.iter().filter(|(page, _)| page.is_err()).count();
+        let (was_any_read, options) = (failed < batch.len(), options.clone());
+        let print_all = move || {
+            batch.into_iter().try_for_each(|(page, name)| print(page, name, edits, &options))
+        };
         // A pipe that blocked this thread would time out the reads in flight.
-        printed = tokio::task::spawn_blocking(move || print(page, name, edits, &options)).await?;
-        match was_read {
-            true => many.note_progress(),
-            false => failures += 1,
+        printed = tokio::task::spawn_blocking(print_all).await?;
+        failures += failed;
+        if was_any_read {
+            many.note_progress();
         }
     }
     if failures > 0 {
