@@ -214,6 +214,7 @@
 - [Two replicas that `recover` passed over could act as the old group](passed-over-replicas-acted-as-the-old-group.md)
 - [A read error that passed during a start lost writes](passing-read-error-at-a-start.md)
 - [A read error that passed left a shard down](passing-read-error-left-a-shard-down.md)
+- [Reads kept writes out, long after an overload](reads-kept-writes-out.md)
 - [Patient callers filled the queue that all wait in](patient-callers-filled-the-queue.md)
 - [A node's pause did not count toward a subscription's 5 s](pause-did-not-count-toward-a-subscriptions-limit.md)
 - [In the image, most commands ignored Ctrl-C and SIGTERM](process-one-ignored-signals.md)

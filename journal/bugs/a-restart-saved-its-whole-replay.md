@@ -18,4 +18,4 @@
 
 The case that was not run is real, and is **open**. On crowded cores the same script once took 627 MiB to restart, on `c0d9640a`.
 With the node paused for 300 ms in every 330 as it restarts, it took 530 and 616 MiB, and release 0.3 took 620 twice. With no pauses, five runs took 248 to 270 MiB.
-So a node that is short of CPU can pass `memory` at a restart, if one shard has most of its replay. It was found too late for a fix or a marked test, and so has no entry in the known issues.
+So a node that is short of CPU can pass `memory` at a restart, if one shard has most of its replay. It was found too late for a fix or a marked test, and is only noted under the known issue `small-node-passes-memory`.
