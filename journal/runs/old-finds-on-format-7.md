@@ -4,14 +4,14 @@ Independent tests of earlier releases left a script for each find: 159 of later 
 All were run on `12ceae63`, and the first two sets again on `c0d9640a`. The later fix `374f1cb9` is in neither. Up to ten ran at once on four or five cores, which compiles and seeds often shared.
 
 **No script showed a loss or a wrong answer, but the two that are known:** Y10 (`stamp-on-another-machine`) and L5 (`log-only-survivor`). Y14 shows its known wait: 16 of 96 shards had no leader.
-Two real faults were found. Q6 is fixed. A slow restart can pass `memory` (C2), which is open and has no marked test.
+Three real faults were found. Q6 is fixed, on cores that nothing else uses. A slow restart can pass `memory` (C2), and a node of terabytes misses its rate (Z6). Those two are open, and have no marked test.
 
 | Scripts, once mended | `12ceae63` | `c0d9640a` |
 |---|---|---|
 | The 159 later finds | 152 hold. Y10, Y14, L5, L9, S7, Q5 and Q6 did not | 150 hold. Y10, Y14, L5, L9, C2, X13, Q2, Q5 and Q6 did not |
-| The 51 older bugs | 50 hold. L3 did not | 50 hold. L3 was run apart |
-| The controls of Y1 to Y13, N1, N2, U1 to U3 and Q1 to Q9 | 26 hold, each with answers. Q5's was not run | 25 hold, each with answers. Those of Q5 and Q6 were run apart |
-| Z1 to Z6 | Five hold. Z6 did not | See Z6 below |
+| The 51 older bugs | 50 hold. L3 did not | All hold, L3 on nine cores |
+| The controls of Y1 to Y13, N1, N2, U1 to U3 and Q1 to Q9 | 26 hold, each with answers. Q5's was not run | All 27 hold, each with answers |
+| Z1 to Z6 | Five hold. Z6 did not | Only Z6 was run, and did not hold |
 
 Those are the first results of each mended script. The repeats below were made to find causes, and do not replace them.
 
@@ -19,14 +19,14 @@ Those are the first results of each mended script. The repeats below were made t
 
 | Script | Seen | Cause |
 |---|---|---|
-| Q6 | Of 1,000 Go clients, 93 wrote, and 354 to 444 on quiet cores | **Real, and [fixed](../decisions/crowds-wait-in-the-backlog.md#the-go-client-gave-up-its-place)** in `2732247b`. All 1,000 then wrote in five runs of five. When other scripts shared its two cores, 204 did |
+| Q6 | Of 1,000 Go clients, 93 wrote, and 354 to 444 on quiet cores | **Real, and [fixed](../decisions/crowds-wait-in-the-backlog.md#the-go-client-gave-up-its-place)** in `2732247b`. All 1,000 then wrote in eight runs of eight on quiet cores, in 4.8 to 8.8 s. That is near the timeout: in two runs on crowded cores, 204 and 206 did |
 | C2 | A node of 512 MiB took 627 to restart | **Real, and [open](../bugs/a-restart-saved-its-whole-replay.md#a-slow-restart).** It needs a replay of over a second, and 0.3 has it too. Five plain repeats took 248 to 270 MiB |
-| Q5 | More syncs at 2,000 writes/s than at 20,000, such as 793 and 341 a second | Crowded cores, which slow the heavy load. Release 0.3 made 895 and 201 there. On quiet cores it holds, with 593 and 559 |
-| L9 | A record of 8 s had not expired after 24 s of brief majorities | Crowded cores: [late heartbeats count as outages](../bugs/noticing-an-outage-aged-records.md). Run beside 0.3, this release held, and 0.3 failed in that way. Nothing expired early |
+| Q5 | More syncs at 2,000 writes/s than at 20,000, such as 793 and 341 a second | Crowded cores, which slow the heavy load. Release 0.3 made 895 and 201 there. Alone it holds, with 593 and 559, and on `c0d9640a` with 755 and 715 |
+| L9 | A record of 8 s had not expired after 24 s of brief majorities | Crowded cores: [late heartbeats count as outages](../bugs/noticing-an-outage-aged-records.md). Run beside 0.3, this release held, and 0.3 failed in that way. On `c0d9640a` it failed so twice, and had no quiet run. Nothing expired early |
 | S7 | A put waited 5.4 s, where 5 are allowed | Crowded cores. It waited 2.2 s alone, and 3.0 s on `c0d9640a` |
-| X13, Q2 | Waits of 5.9 s and 2.5 s, where 5 and 2 are allowed | Probably crowded cores. They were 1.8 s and 1.5 s on `12ceae63` |
-| The older L3 | Shards that avoid a slow node were refused as overloaded, in three rounds of eight | It asks for nine cores, and had five. Release 0.3 failed three rounds of four there |
-| Z6 | With the metadata of 3.5 TB, a node served 61,000 and 87,000 of 100,000 writes/s. Its control served all | Both runs shared their cores, so it is undecided |
+| X13, Q2 | Waits of 5.9 s and 2.5 s, where 5 and 2 are allowed | Crowded cores. Alone they were 1.7 s and 0.5 s |
+| The older L3 | Shards that avoid a slow node were refused as overloaded, in three rounds of eight | It asks for nine cores, and had five. Release 0.3 failed three rounds of four there. On nine, `c0d9640a` had no error in four rounds |
+| Z6 | With the metadata of 3.5 TB, a node served 58,000 to 87,000 of 100,000 writes/s, in four runs. On four quiet cores, which it shared with its load, `c0d9640a` served 73,000. The control served all, on five cores | **Open.** It was not profiled, and agrees with [the cost that was measured](../decisions/bookkeeping.md). A fifth run never began, since its node found no stamp. Other clusters then shared its `/dev/shm` |
 
 B3 holds, but its increment of 90,000 edited rooms took 366 s, where a whole backup took 9.5 s. Release 0.3 took 375 s and 8.7 s beside it.
 
