@@ -5,6 +5,29 @@ A small script called the classes of `benchmarks/compare/shapes.py`, with the ne
 
 In the tables, a cell has the rate in thousands of writes/s, the worst window in ms, and the nodes' CPU in µs for a write and its reads. Runs that missed are in bold. Runs in one cell shared a cluster.
 
+## The targets
+
+The figures are of the guided build unless they say otherwise. No rate was held in three whole runs, so even those that were met lack the three rounds that the targets ask for.
+
+| Target, on three nodes of two cores | Release 0.3 | Measured | |
+|---|---|---|---|
+| `fleet`: 72,000 writes/s | Missed 25,000 to 35,000 for three minutes. Plain: held 25,000 for 30 s, four times of four | Missed 56,000 and 64,000 for five minutes. Held 64,000 for 50 s, alone. 72,000 was not tried | **Missed,** by 11% even in a short run |
+| `crowd` on streams: 50,000 | 30,000, in one whole run of two | 50,000 in the one undisturbed whole run, at 24.1 ms, and in one short run of two | Met once, at the edge |
+| By unary calls: 45,000 | 18,000 twice. Missed 21,000 | 45,000 in the one undisturbed whole run. A short run missed at 26 ms | Met once, at the edge |
+| To any node: 35,000 | 7,500 for 20 s | Held 30,000. Missed 35,000 in one window of six. Plain: held 35,000 for 20 s, twice in three | **Missed** for a whole run |
+| `chat`, guided: 300,000 | 250,000 twice. Missed 275,000 | Missed 250,000 and 275,000. For 30 s alone, held 275,000 and missed 300,000 | **Missed,** by 8% even in a short run |
+| `chat`, plain: 250,000 | 190,000 for 20 s, twice in three | For 20 s, held 230,000 twice and missed 250,000 twice | **Missed,** by 8% in short runs |
+| `chat` gets no worse | 18.3 to 18.7 µs at 230,000; 18.2 and 18.8 at 250,000; 18.3 at 275,000 | 19.1; 19.4; 18.9. Plain builds were level: 23.9 against 23.2 to 26.2, and 23.1 against 22.7 and 23.4 | **Missed,** by 2 to 7% of the CPU |
+| `chat` at 100,000: a p99 of 6 ms | Not run | 6.0 ms, once, for 20 s | Met, barely |
+| Three nodes of seven cores, plain: 850,000 | Not run | The guided build served 704,000, with errors | **Missed** |
+| `puts` on 12 shards: 7.5 µs | Not run | 8.6 at 500,000, with 28% of the cores idle | **Missed,** by 15% |
+| The lone write gets no slower | Not run | 1.4 ms. Release 0.2 took 1.0 to 1.2 on another day | Not shown |
+| Five times the best peer: 9,750 and 12,200 | | `crowd` is 18 times Cassandra's best short step, and `fleet`'s short run 33 times | Met in `crowd`, and in `fleet` for short runs |
+
+`chat` holds over five times [the baseline's](../decisions/baseline.md) 50,000 for 30 s, at 17 µs against 66. That compares a guided build with a plain one.
+
+**Not run:** the peers again, `fleet` for an hour, whole runs of plain builds, and any whole run alone on the disk.
+
 ## Short searches on plain builds
 
 `12ceae63`. `fleet` ran steps of 30 s after 5, on its whole store. Beside it, on the same disk, the other shapes ran one after another, for 20 s after 2. Release 0.3's steps of `crowd` lasted 10 s.
@@ -58,3 +81,49 @@ None of those had an error. The smaller targets ran once each, on the newer guid
 
 **The large nodes collapsed in the second window.** They served 704,000 writes/s over the run, and 2.9 million calls failed, the first kind listed being refusals at the limit `client`. The cores were 21% idle.
 In the slowest seconds a write to the disk took 53 ms on average, against 0.2 in the runs on two cores. So the one disk under three nodes is the likely limit, but it was not traced.
+
+## Whole runs on guided builds
+
+`892d35e5` with the change to admission that became `74349085`, and a small change to how a slow node yields its leaders, which was then not kept. The later fixes, to consumer groups and the command's printing, are not in it.
+
+There was not time to run everything alone. So `fleet` had 16 cores, and the other shapes ran one after another on the other 16 and the same disk, from 35 s after `fleet`'s store was loaded. Each of those had a new cluster, which was deleted afterwards.
+They lasted a minute after 10 s. `fleet` lasted five minutes after two, but only three after two for release 0.3, which was not run to any node.
+
+**The host spoiled the newer build's third round.** Its cores waited 3,754 s, against 2 s in release 0.3's rounds and 15 or 16 s in its own others. 25 to 38% of the nodes' cores were stolen, against at most 0.2%.
+
+| Shape | Build | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| `fleet` | 0.3 | **35: 52, 124** | **30: 89, 136** | **25: 53, 159** |
+| | Now | **64: 98, 79** | **56: 167, 87** | **48: 10,027, 92** |
+| `crowd` | 0.3 | 30: 14, 132 | **35: 36, 119** | **30: 37, 139** |
+| | Now | 45: 19, 101 | 50: 24, 95 | **50: 10,027, 87** |
+| Unary | 0.3 | **21: 27, 170** | 18: 11, 196 | 18: 16, 193 |
+| | Now | 40: 15, 110 | 45: 22, 105 | **45: 10,027, 107** |
+| To any node | Now | **35: 39, 119** | 30: 9, 136 | **30: 387, 138** |
+| `chat` | 0.3 | **275: 109, 18.3** | 250: 20, 18.2 | 250: 21, 18.8 |
+| | Now | **275: 232, 18.9** | **250: 287, 19.4** | **220: 10,027, 26.6** |
+
+Only the spoiled round had errors: 66,642 in `fleet`, 648,258 on streams, 897,487 by unary calls and 7.5 million in `chat`. The first kind listed was a refusal for overload in each. The last client of `crowd` connected after 0.5 to 1.0 s, against 13 to 15 s in release 0.3.
+
+| Run | Each window's p99, ms |
+|---|---|
+| `fleet` at 64,000 | 19, 19, **61**, **25**, 19, **98**, **80**, 18, 18, 19, 18, 20, 18, **28**, **29**, 16, 18, 17, 16, 19, 18, 16, **43**, 16, 17, 17, 18, 17, 18, 18 |
+| `fleet` at 56,000 | 15, 18, 16, 13, **37**, **167**, 15, 15, 15, 18, 16, 15, 17, **30**, 13, 17, 16, 15, 16, 17, 16, **36**, **26**, 14, 14, 15, 13, 14, 14, 18 |
+| Release 0.3's `fleet` at 25,000 | 10, 12, 9, 10, 11, **53**, 8, 9, 11, 11, 10, 10, 10, 9, 10, 11, 7, 9 |
+| `chat` at 275,000 | 16, 21, **121**, 22, **35**, **232** |
+| `chat` at 250,000 | 15, 15, 19, 15, 14, **287** |
+| To any node at 35,000 | 12, 11, 11, 13, 11, **39** |
+
+**Running two clusters at once probably cost `fleet` its result.** I had judged from the first set that a neighbour was harmless once the store was loaded. But ten of the newer build's twelve misses fall in three groups 80 s apart, which is how often the other cluster was deleted and a new one started.
+None came after the last of those, and release 0.3 missed the sixth window at every rate. In the newer build's slowest seconds a write to the disk took 1.9 and 3.5 ms, against 0.2 and 0.3 in its runs alone. That is an inference, since the times of the deletions were not recorded.
+
+`chat`'s slowest seconds also had slow writes to the disk, of 2.5 and 3.3 ms. It ran beside `fleet`'s warm-up, which was at about twice the rate for the newer build, so the two builds did not have equal neighbours.
+Whether its own merges or its neighbour's stalled the disk is not known, and so neither is whether its tail is worse than release 0.3's.
+
+| Of the nodes' cores, % | `fleet`, 64,000 | Streams, 50,000 | Unary, 45,000 | Any node, 35,000 | `chat`, 250,000 | Release 0.3's `chat`, 250,000 |
+|---|---|---|---|---|---|---|
+| Front end, loop, log, engine | 36, 27, 4, 18 | 49, 23, 5, 3 | 50, 21, 5, 2 | 42, 20, 5, 2 | 7, 52, 6, 16 | 6, 50, 5, 15 |
+| Computing, sending, in the kernel for the disk | 45, 30, 9 | 33, 42, 5 | 35, 39, 5 | 33, 32, 5 | 64, 9, 7 | 62, 7, 7 |
+| Idle | 16 | 21 | 21 | 31 | 19 | 24 |
+
+Next: run `fleet` and `chat` for their whole lengths with nothing else on the disk, as `make bench` does.
