@@ -10,6 +10,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | Entry | Decision | What lost |
 |---|---|---|
 | [The baseline](decisions/baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
+| [The targets of format 7](runs/targets-of-format-7.md) | None: which were met, which were missed, and which bugs are open | |
 | [Format 7 on separate machines](runs/format-7-on-machines.md) | None: where the time goes on 300 machines, twelve large ones at the peak, and the customer's own node | Yielding to neighbours that look full: [a patch](runs/format-7-on-machines.patch) |
 | [The fixes after 0.2](runs/cost-of-the-fixes-after-0.2.md) | None: what they cost the write path, measured | |
 | [An independent check of format 7](runs/independent-check-of-format-7.md) | No loss or wrong answer in 139 runs. Crowds on 40,000 shards missed the 5 s, on crowded cores | |
