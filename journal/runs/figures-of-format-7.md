@@ -7,26 +7,26 @@ In the tables, a cell has the rate in thousands of writes/s, the worst window in
 
 ## The targets
 
-The figures are of the guided build unless they say otherwise. No rate was held in three whole runs, so even those that were met lack the three rounds that the targets ask for.
+The figures are of the guided build unless they say otherwise. Only `fleet` at 56,000 held in three whole runs, so the targets that were met lack the three rounds that they ask for.
 
 | Target, on three nodes of two cores | Release 0.3 | Measured | |
 |---|---|---|---|
-| `fleet`: 72,000 writes/s | Missed 25,000 to 35,000 for three minutes. Plain: held 25,000 for 30 s, four times of four | Missed 56,000 and 64,000 for five minutes. Held 64,000 for 50 s, alone. 72,000 was not tried | **Missed,** by 11% even in a short run |
+| `fleet`: 72,000 writes/s | Missed 25,000 to 35,000 for three minutes. Plain: held 25,000 for 30 s, four times of four | Alone, held 56,000 for five minutes three times, and 64,000 for 50 s. Beside another cluster, missed both. 72,000 was not tried | **Missed,** by 22% in whole runs |
 | `crowd` on streams: 50,000 | 30,000, in one whole run of two | 50,000 in the one undisturbed whole run, at 24.1 ms, and in one short run of two | Met once, at the edge |
 | By unary calls: 45,000 | 18,000 twice. Missed 21,000 | 45,000 in the one undisturbed whole run. A short run missed at 26 ms | Met once, at the edge |
 | To any node: 35,000 | 7,500 for 20 s | Held 30,000. Missed 35,000 in one window of six. Plain: held 35,000 for 20 s, twice in three | **Missed** for a whole run |
-| `chat`, guided: 300,000 | 250,000 twice. Missed 275,000 | Missed 250,000 and 275,000. For 30 s alone, held 275,000 and missed 300,000 | **Missed,** by 8% even in a short run |
+| `chat`, guided: 300,000 | 250,000 twice. Missed 275,000 | Alone, held 250,000 in two whole runs of three. Beside another cluster, missed 250,000 and 275,000. For 30 s alone, held 275,000 and missed 300,000 | **Missed,** by 8% even in a short run |
 | `chat`, plain: 250,000 | 190,000 for 20 s, twice in three | For 20 s, held 230,000 twice and missed 250,000 twice | **Missed,** by 8% in short runs |
 | `chat` gets no worse | 18.3 to 18.7 µs at 230,000; 18.2 and 18.8 at 250,000; 18.3 at 275,000 | 19.1; 19.4; 18.9. Plain builds were level: 23.9 against 23.2 to 26.2, and 23.1 against 22.7 and 23.4 | **Missed,** by 2 to 7% of the CPU |
 | `chat` at 100,000: a p99 of 6 ms | Not run | 6.0 ms, once, for 20 s | Met, barely |
 | Three nodes of seven cores, plain: 850,000 | Not run | The guided build served 704,000, with errors | **Missed** |
 | `puts` on 12 shards: 7.5 µs | Not run | 8.6 at 500,000, with 28% of the cores idle | **Missed,** by 15% |
 | The lone write gets no slower | Not run | 1.4 ms. Release 0.2 took 1.0 to 1.2 on another day | Not shown |
-| Five times the best peer: 9,750 and 12,200 | | `crowd` is 18 times Cassandra's best short step, and `fleet`'s short run 33 times | Met in `crowd`, and in `fleet` for short runs |
+| Five times the best peer: 9,750 and 12,200 | | `crowd` is 18 times Cassandra's best short step, and `fleet` 29 times | Met |
 
 `chat` holds over five times [the baseline's](../decisions/baseline.md) 50,000 for 30 s, at 17 µs against 66. That compares a guided build with a plain one.
 
-**Not run:** the peers again, `fleet` for an hour, whole runs of plain builds, and any whole run alone on the disk.
+**Not run:** the peers again, `fleet` for an hour, whole runs of plain builds, and whole runs of `crowd` or of release 0.3 alone on the disk.
 
 ## Short searches on plain builds
 
@@ -126,4 +126,13 @@ Whether its own merges or its neighbour's stalled the disk is not known, and so 
 | Computing, sending, in the kernel for the disk | 45, 30, 9 | 33, 42, 5 | 35, 39, 5 | 33, 32, 5 | 64, 9, 7 | 62, 7, 7 |
 | Idle | 16 | 21 | 21 | 31 | 19 | 24 |
 
-Next: run `fleet` and `chat` for their whole lengths with nothing else on the disk, as `make bench` does.
+## Whole runs alone on the disk
+
+`c4008e07`, which has the final product code, in a guided build that was trained on all 32 cores. `fleet` and `chat` took turns at fixed rates, each on a new cluster. **Release 0.3 did not run beside them,** and no higher rate was tried. The host was quiet: the cores waited 2 to 3 s in a round. No call failed.
+
+| Shape | Round 1 | Round 2 | Round 3 | A write's p50; p99, ms | Idle, % |
+|---|---|---|---|---|---|
+| `fleet` | 56: 18, 85 | 56: 14, 84 | 56: 14, 83 | 6.8; 14, and 6.5; 13, and 6.0; 12 | 21 to 22 |
+| `chat` | **250: 86, 19** | 250: 17, 19 | 250: 18, 19 | 7.7; 40, and 7.6; 15, and 7.4; 15 | 19 to 20 |
+
+That supports the inference that the second cluster had cost `fleet` its result. `chat` missed two windows of six in its first round with no neighbour and no slow disk. In its slowest seconds the engine took 23% of the cores against 16, and other threads queued for 38% against 27. That was not traced further.

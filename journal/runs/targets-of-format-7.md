@@ -11,18 +11,18 @@ This sums up the work since release 0.3 (`8d480792`). Each link has the runs and
 | Many callers | `crowd` on streams: 50,000 writes/s | [50,000](figures-of-format-7.md#the-targets), once, at the edge | Met once |
 | | By unary calls: 45,000 | 45,000, once, at the edge | Met once |
 | | To any node: 35,000 | 30,000. At 35,000 one window of six missed | **Missed** |
-| | 17 small nodes: 95 µs a write | 111 to 116 | **Missed** |
+| | 17 small nodes: 95 µs a write | [111 to 116](../decisions/rounds-in-phases.md), where release 0.3 took 108 | **Missed** |
 | | 2,000 clients are served within 5 s | [1.8 and 2.8 s](../decisions/crowds-wait-in-the-backlog.md#what-is-left). But see `crowd-keeps-peers-out` | Met |
 | | `chat` at 100,000: a p99 of 6 ms | 6.0 ms | Met once |
-| The write path | `chat`: 300,000 guided, and 250,000 plain | 275,000 and 230,000, [for half a minute or less](figures-of-format-7.md#the-targets) | **Missed** |
+| The write path | `chat`: 300,000 guided, and 250,000 plain | [250,000 guided](figures-of-format-7.md#whole-runs-alone-on-the-disk) in two whole runs of three, and 230,000 plain for 20 s | **Missed** |
 | | `chat` gets no worse | It takes 2 to 7% more CPU in the guided build | **Missed** |
 | | Three nodes of seven cores: 850,000 | 704,000, with errors | **Missed** |
 | | `puts`: 7.5 µs | 8.6 | **Missed** |
-| Old stores | `fleet`: 72,000 | [64,000](figures-of-format-7.md#the-targets), for 50 s | **Missed** |
+| Old stores | `fleet`: 72,000 | [56,000](figures-of-format-7.md#whole-runs-alone-on-the-disk) in three whole runs, and 64,000 for 50 s | **Missed** |
 | | `fleet` for an hour | | Not run |
 | | Reads of the disk for a page: 4, 3 and 10 | [2.4, 2.4 and 3.8](a-large-store.md) once all is merged, and 17, 7.7 and 11 while compaction is behind, at two fifths of the size | Not shown as asked |
 | | Purges, backups, increments and disk space | Met on that merged store | Met at two fifths |
-| | The metadata of 3.5 TB: 100,000 writes/s, and a start in 3 s | [73,000](old-finds-on-format-7.md), and 4.8 s | **Missed** |
+| | The metadata of 3.5 TB: 100,000 writes/s, and a start in 3 s | [99,917 once](../decisions/what-the-engine-costs.md), but [73,000 in a later check](old-finds-on-format-7.md). It starts in 4.8 s | **Missed** |
 | Failures | A frozen or killed node: 1 s, no failed call, whole in 12 s | [0.4 to 1.01 s, none, 8.5 to 9.8 s](the-peak-again.md) | Met, but for 7 ms |
 | | A rebuild: windows within 50 ms | 59 to 328 ms, with no failed call | **Missed** |
 | | Overload: no wait over 2 s | 8.7 s | **Missed** |
@@ -35,8 +35,8 @@ This sums up the work since release 0.3 (`8d480792`). Each link has the runs and
 | Groups | A million deliveries are exact, and cost under 5% more than a feed | [Both](../decisions/consumer-groups.md) | Met |
 | | 500 members within 100 ms | 47 to 64 ms once warm, and 99 to 132 on a new cluster | **Missed** when new |
 | Clients | 100,000 writes/s from Node, and 200,000 from Java | [101,000 to 116,000, and 147,000 to 161,000](../decisions/jvm-client.md) | Node met, Java **missed** |
-| Tenants | A quiet user's p99 within 25 ms, with no error | [37 to 47 ms](../decisions/fair-shares.md), and worse beside unary calls | **Missed** |
-| | All of it costs at most 2% | | Not measured alone |
+| Tenants | A quiet user's p99 within 25 ms, with no error | [37 to 52 ms](../decisions/fair-shares.md), and worse beside unary calls | **Missed** |
+| | All of it costs at most 2% | 0.4% in `chat` and 1.3% in `crowd`, within the noise | Met |
 | Code | `Replica` has under 200 methods | [300](a-new-reader.md), from 314 | **Missed** |
 
 Planned and not built: a bound on each turn, a restart in parallel, and typed mutations for the gateway's streams. [Parked followers](../decisions/parked-followers.md) and [one measure of slowness](../decisions/one-measure-of-slowness.md) were built and not kept.
