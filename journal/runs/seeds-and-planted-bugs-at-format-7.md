@@ -48,6 +48,11 @@ We classified them from the faults in force, the changes of leader and the repli
 
 Seed 880362 is not one of these, but also stalls on `c0d9640a`. It is `damage-beside-dead`, beside a hung disk.
 
+### On the final code
+
+`c4008e07` then ran 30,000 more, which were 3,750 from 700,000 in each family. 29,994 passed, and none reported a lost write or a wrong answer. **The six that failed were not traced, or run on to their end.**
+Five took no write within 5 s: 7300703499, 4000034702028, 4000050700287, 4000050701517 and, in the directory, 4000080703102. Seed 1007300702828 was not back on the fast path.
+
 ## The open stalls
 
 Seven seeds had been left untraced. Each was replayed on `12ceae63`, where three still fail. All three pass every other check when they are run to their end.

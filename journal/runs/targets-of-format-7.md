@@ -43,14 +43,14 @@ Planned and not built: a bound on each turn, a restart in parallel, and typed mu
 
 ## The last checks
 
-They ran on `12ceae63` or `c0d9640a`. The product has changed twice since: `374f1cb9` in how a group is reset, and `bcb5518e` in how the command prints.
+Unless a row says otherwise, they ran on `12ceae63` or `c0d9640a`. The product has changed twice since: `374f1cb9` in how a group is reset, and `bcb5518e` in how the command prints.
 
 | Check | Result |
 |---|---|
 | [An outside judge](independent-check-of-format-7.md), and a rolling upgrade from release 0.3 | No loss or wrong answer in 139 runs. 51 failed or were undecided, mostly for time, on crowded cores. The upgrade held four times of four |
 | [The scripts of earlier finds](old-finds-on-format-7.md) | 150 of 159 and 51 of 51 hold. Three of the rest are the known Y10, Y14 and L5 |
 | [New attacks](last-attacks-on-format-7.md) | One loss and two wrong answers, all fixed, and one fault of encrypted backups, which is open |
-| [Seeds and planted bugs](seeds-and-planted-bugs-at-format-7.md) | No loss or wrong answer in 23,725 seeds, of which 8 stall. All 378 planted bugs are caught, after six were mended |
+| [Seeds and planted bugs](seeds-and-planted-bugs-at-format-7.md) | No loss or wrong answer in 23,725 seeds, of which 8 stall, nor in 30,000 on the final code, of which 6 failed and were not traced. All 378 planted bugs are caught, after six were mended |
 | [The release](release-checks-of-format-7.md) | The packages, the upgrade and the fixtures of formats 3 to 7 pass. One long model check did not finish |
 
 ## Open bugs
