@@ -201,7 +201,7 @@ stubs:
 
 # Regenerates the fixtures of the newest format, which is not released, after a change to it: see docs/internals/formats.md.
 fixtures: build
-	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v7
+	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v8
 	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
 
 # The judge's own tests, and then the runs in faults/runs.txt, side by side. MATCH=churn makes only those that name it.

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>flotilla</groupId>
   <artifactId>flotilla-client</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>A client for Flotilla, a replicated log and key-value store</description>
   <licenses>
     <license>

@@ -23,10 +23,11 @@ pub struct TooNew(pub FormatVersion);
 impl FormatVersion {
     pub const V6: FormatVersion = FormatVersion(6);
     pub const V7: FormatVersion = FormatVersion(7);
+    pub const V8: FormatVersion = FormatVersion(8);
 
     /// The oldest that this build can write and send. What an earlier one stored is read as if this were in force.
     pub const OLDEST: FormatVersion = FormatVersion::V6;
-    const NEWEST: FormatVersion = FormatVersion::V7;
+    const NEWEST: FormatVersion = FormatVersion::V8;
 
     /// With `FLOTILLA_REHEARSE_UPGRADE=1`, a binary plays its own successor, whose version adds nothing.
     pub fn newest() -> FormatVersion {

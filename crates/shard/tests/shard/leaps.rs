@@ -333,8 +333,7 @@ fn a_leap_and_the_header_that_it_leads_to_keep_their_bytes() {
     let leap = Command::leap(&leap).stamp(Default::default());
     shard.apply(&leap).unwrap();
     let chunk = chunks(shard.shard.snapshot(&shard.view), 1000).remove(0);
-    expect_test::expect_file!["../fixtures/v7/leap.hex"]
-        .assert_eq(&format!("{leap:x}\n{chunk:x}\n"));
+    assert_eq!(format!("{leap:x}\n{chunk:x}\n"), include_str!("../fixtures/v7/leap.hex"));
 }
 
 #[test]

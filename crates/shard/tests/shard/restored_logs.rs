@@ -1,7 +1,6 @@
 //! Logs whose records were restored at their old positions. The model has the rest.
 
 use bytes::Bytes;
-use expect_test::expect_file;
 use flotilla_shard::{Command, Contents, ContentsReader, MemEngine, check_chunk};
 use flotilla_types::*;
 
@@ -107,5 +106,5 @@ fn a_restores_commands_and_chunks_keep_their_bytes() {
     }
     let chunks = chunks(shard.shard.snapshot(&shard.view), usize::MAX);
     assert_eq!(check_chunk(&chunks[0], 0), Ok(FormatVersion::V7));
-    expect_file!["../fixtures/v7/restored-log.hex"].assert_eq(&hex(&[stamped, chunks].concat()));
+    assert_eq!(hex(&[stamped, chunks].concat()), include_str!("../fixtures/v7/restored-log.hex"));
 }
