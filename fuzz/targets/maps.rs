@@ -28,7 +28,7 @@ fn check(map: &ClusterMap) {
     assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(map));
     for shard in map.shards() {
         _ = map.range(shard);
-        assert!(map.possible_holders(shard).all(|node| map.node(node).is_some()));
+        assert!(map.possible_voters(shard).all(|node| map.node(node).is_some()));
     }
 }
 

@@ -69,7 +69,7 @@ pub(crate) async fn submit<L: LocalNode>(node: &Shared<L>, change: Kind) -> Resu
         return accept(node, change).await;
     }
     let map = node.member().map;
-    let candidates = map.possible_holders(ShardId::DIRECTORY).collect();
+    let candidates = map.possible_voters(ShardId::DIRECTORY).collect();
     let (version, leader) = submit_to(&node.settings.dialer, &map, candidates, change).await?;
     if version > node.member().map.version() {
         spread::fetch(node, &leader).await.map_err(after_the_change)?;

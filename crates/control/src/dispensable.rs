@@ -55,9 +55,8 @@ pub async fn is_dispensable(
 async fn count_in_need(dialer: &Dialer, membership: Membership, held: &ClusterMap) -> usize {
     let Membership { node: me, map } = membership;
     let survey = Survey::take(dialer, &map).await;
-    let is_ours = |&shard: &ShardId| {
-        held.possible_holders(shard).chain(map.possible_holders(shard)).any(|id| id == me)
-    };
+    let is_ours =
+        |&shard: &ShardId| held.all_holders(shard).chain(map.all_holders(shard)).any(|id| id == me);
     let ours: Vec<_> = map.shards().filter(is_ours).collect();
     match recover::find_replicas(dialer, &map, &survey, ours.clone()).await {
         Ok((found, _)) => found.values().filter(|it| !can_do_without(it)).count(),

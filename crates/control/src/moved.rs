@@ -183,7 +183,7 @@ fn readdress(
     let mut taken = BTreeSet::new();
     for seat in newest.nodes().iter().filter(|seat| seat.state == NodeState::Dead) {
         let is_awaited =
-            || newest.shards().any(|shard| newest.possible_holders(shard).any(|it| it == seat.id));
+            || newest.shards().any(|shard| newest.all_holders(shard).any(|it| it == seat.id));
         match found.get(&seat.id) {
             Some(Moved { addr, .. }) if seeds.contains(addr) => {
                 nodes.push(NodeInfo { addr: addr.clone(), ..seat.clone() })
@@ -198,7 +198,7 @@ fn readdress(
     }
     nodes.sort_by_key(|it| it.id);
     for shard in newest.shards() {
-        let holders = newest.possible_holders(shard).filter_map(|it| newest.node(it));
+        let holders = newest.possible_voters(shard).filter_map(|it| newest.node(it));
         let left = holders.filter(|it| it.state == NodeState::Dead && taken.contains(&it.addr));
         let left = BTreeSet::from_iter(left.map(|it| it.addr.as_str()));
         if left.len() > 1 {

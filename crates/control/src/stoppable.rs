@@ -24,7 +24,7 @@ pub(crate) async fn check<L: LocalNode>(node: &Shared<L>) -> Result<(), String> 
     let held = BTreeSet::from_iter(node.local.held_shards().await.ok_or(STARTING)?);
     let Membership { node: me, map } = &membership;
     let is_unsettled = |it: &ShardId| !held.contains(it) || !map.previous_replicas(*it).is_empty();
-    let unsettled = Vec::from_iter(map.shards_on(*me).filter(is_unsettled));
+    let unsettled = Vec::from_iter(map.shards_voting_on(*me).filter(is_unsettled));
     let is_dead = membership.state() == NodeState::Dead;
     if is_dead || !unsettled.is_empty() {
         let survey = &survey::shared(node).await.survey;
@@ -56,7 +56,7 @@ impl<'a> Plans<'a> {
     fn check(&self, shards: &[ShardId]) -> Result<(), String> {
         let leaders = self.survey.leaders_and_successors();
         let refusal = |&shard: &ShardId| {
-            let mut others = self.map.possible_holders(shard).filter(|&it| it != self.me);
+            let mut others = self.map.possible_voters(shard).filter(|&it| it != self.me);
             let voter = others.find_map(|it| Some((it, self.shortfall(shard, it)?)));
             let has_enough = self.map.replicas(shard).len() == REPLICAS;
             let goes_on = voter.is_none() && has_enough && leaders.contains_key(&shard);

@@ -202,7 +202,7 @@ impl Survey {
         let (behind, leaders): (BTreeSet<_>, _) = (behind.collect(), self.leaders());
         let is_behind = |shard: &ShardId| match leaders.contains_key(shard) {
             true => behind.contains(&shard.0),
-            false => !map.possible_holders(*shard).all(is_told),
+            false => !map.possible_voters(*shard).all(is_told),
         };
         map.shards().filter(is_behind).collect()
     }
@@ -515,7 +515,7 @@ pub(crate) async fn ask_about_all(
 /// search ends early only when a second node agrees.
 pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) -> v1::Location {
     let target = map.replicas(shard);
-    let holders: BTreeSet<_> = map.possible_holders(shard).collect();
+    let holders: BTreeSet<_> = map.possible_voters(shard).collect();
     let mut asks = FuturesUnordered::new();
     for node in holders {
         let report = ask_about(dialer, map, node, shard);

@@ -189,7 +189,8 @@ async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
         let Membership { node: me, map } = node.member();
         let Some(report) = node.local.report().await else { continue };
         let held = report.counters.replicas.saturating_sub(report.counters.quarantined);
-        let owed = map.shards_on(me).filter(|&shard| map.previous_replicas(shard).is_empty());
+        let owed =
+            map.shards_voting_on(me).filter(|&shard| map.previous_replicas(shard).is_empty());
         if held >= owed.count() as u64 {
             return;
         }

@@ -375,8 +375,10 @@ impl ClusterMap {
         self.previous.get(&shard).map_or(target, |had| &had[..had.len().min(target.len())])
     }
 
-    /// Every node that may hold the shard: its target, and then its previous ones. Some repeat.
-    pub fn possible_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+    /// Every node that may vote in the shard or lead it: its target, and then its previous ones. Some repeat.
+    ///
+    /// The standby is a copy too, so ask [`all_holders`](ClusterMap::all_holders) where the shard's data may be.
+    pub fn possible_voters(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.replicas(shard).iter().chain(self.previous_replicas(shard)).copied()
     }
 
@@ -386,9 +388,9 @@ impl ClusterMap {
         *self.standbys.get(self.index(shard)?)?
     }
 
-    /// Its [possible holders](ClusterMap::possible_holders), and its standby.
+    /// Every node that may hold a copy of the shard: its [possible voters](ClusterMap::possible_voters), and its standby.
     pub fn all_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
-        self.possible_holders(shard).chain(self.standby(shard))
+        self.possible_voters(shard).chain(self.standby(shard))
     }
 
     /// Whether there is a standby region, and it lacks a copy of the shard that is about up to date.
@@ -402,8 +404,9 @@ impl ClusterMap {
         self.previous.keys().copied()
     }
 
-    /// The shards whose target includes `node`, the directory among them.
-    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+    /// The shards whose target includes `node`, the directory among them. A far node has none, though it
+    /// [holds](ClusterMap::shards_held_on) some.
+    pub fn shards_voting_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         let targets = self.shards().zip(&self.targets);
         let is_there = move |Replicas(nodes): &Replicas| node.0 != 0 && nodes.contains(&node);
         targets.filter(move |(_, target)| is_there(target)).map(|(shard, _)| shard)

@@ -335,7 +335,7 @@ mod tests {
         let nodes = (1..=9).map(|id| node(id, Active)).collect();
         let founded = crate::found(ClusterId(1), nodes, 9, 16).unwrap();
         let share_a_shard = |map: &ClusterMap, a, b| {
-            map.shards_on(NodeId(a)).any(|shard| map.replicas(shard).contains(&NodeId(b)))
+            map.shards_voting_on(NodeId(a)).any(|shard| map.replicas(shard).contains(&NodeId(b)))
         };
         let pairs = (1..=9).flat_map(|a| (1..a).map(move |b| (a, b)));
         let pairs: Vec<_> = pairs.filter(|&(a, b)| !share_a_shard(&founded, a, b)).collect();

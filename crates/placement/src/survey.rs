@@ -33,15 +33,15 @@ impl ClusterMap {
     }
 
     /// The shards of which `node` is meant to hold a voter or the standby. Some may come twice.
-    pub fn wanted_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+    pub fn shards_held_on(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         let standbys = self.shards().zip(&self.standbys).filter(move |it| *it.1 == Some(node));
-        self.shards_on(node).chain(standbys.map(|(shard, _)| shard))
+        self.shards_voting_on(node).chain(standbys.map(|(shard, _)| shard))
     }
 
     /// The nodes that `node` shares a shard with, or did before a move that is not yet confirmed. It is one of them.
     pub fn fellow_holders(&self, node: NodeId) -> BTreeSet<NodeId> {
         let mut nodes = NodeSet::default();
-        for shard in self.wanted_on(node) {
+        for shard in self.shards_held_on(node) {
             nodes.extend(self.replicas(shard).iter().copied().chain(self.standby(shard)));
         }
         for (&shard, previous) in &self.previous {

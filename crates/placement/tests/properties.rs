@@ -192,7 +192,7 @@ fn growing_to_twelve_and_shrinking_to_six_copies_little_more_than_it_must() {
 fn a_death_among_three_hundred_copies_only_what_was_lost() {
     let mut map = cluster(300, 10, 40_000);
     assert_sound(&map, 0.02, 16);
-    let lost = map.shards_on(NodeId(17)).count() as u32;
+    let lost = map.shards_voting_on(NodeId(17)).count() as u32;
     assert_eq!(change(&mut map, [node(17, 10, Dead)]), lost);
     assert_sound(&map, 0.10, 20);
     assert_eq!(map.moving().len() as u32, lost);
@@ -213,7 +213,7 @@ fn a_dead_nodes_leaders_spread_over_its_neighbours() {
 fn a_drained_node_keeps_its_replicas_and_comes_last_in_each() {
     let mut map = cluster(9, 3, 600);
     assert_eq!(change(&mut map, [node(4, 3, Drained)]), 0);
-    assert!(map.shards_on(NodeId(4)).all(|shard| map.replicas(shard)[2] == NodeId(4)));
+    assert!(map.shards_voting_on(NodeId(4)).all(|shard| map.replicas(shard)[2] == NodeId(4)));
     assert_eq!(change(&mut map, [node(4, 3, Active)]), 0);
     assert_sound(&map, 0.03, 16);
 }
@@ -311,7 +311,7 @@ fn a_moving_shard_remembers_everywhere_it_may_be_until_it_settles() {
 fn nodes_that_were_safe_to_stop_stay_so_though_one_is_the_last_of_its_rack() {
     let mut map = cluster(6, 3, 2);
     let holds_both = |map: &ClusterMap, [a, b]: [u32; 2]| {
-        map.shards_on(NodeId(a)).any(|shard| map.replicas(shard).contains(&NodeId(b)))
+        map.shards_voting_on(NodeId(a)).any(|shard| map.replicas(shard).contains(&NodeId(b)))
     };
     let drained = [[1, 2], [1, 5]].into_iter().find(|&pair| !holds_both(&map, pair)).unwrap();
     change(&mut map, drained.map(|id| node(id, 3, Drained)));

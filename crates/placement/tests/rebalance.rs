@@ -144,7 +144,10 @@ fn replicas_leave_a_disk_that_fills_and_return_once_it_has_room() {
         rebalance(&mut map, &measures, &capacities);
         let held = |map: &ClusterMap| [0, 3].map(|seat| map.survey()[seat].replicas);
         assert!(held(&map)[0] <= 78 && held(&map)[1] == 0, "{:?}", held(&map));
-        assert!(racks > 0 || map.shards_on(NodeId(4)).next().is_none(), "the directory stays");
+        assert!(
+            racks > 0 || map.shards_voting_on(NodeId(4)).next().is_none(),
+            "the directory stays"
+        );
         assert_is_at_rest(&map, &measures, &capacities);
 
         measures.disk_bytes.clear();
@@ -165,7 +168,7 @@ fn no_shard_is_sent_in_exchange_to_a_disk_that_is_past_its_reserve() {
     let before = map.clone();
     rebalance(&mut map, &measures, &capacities);
     for node in full {
-        let gained = map.shards_on(node).filter(|&it| !before.replicas(it).contains(&node));
+        let gained = map.shards_voting_on(node).filter(|&it| !before.replicas(it).contains(&node));
         assert_eq!(Vec::from_iter(gained), [], "node {node}");
     }
 }
@@ -207,7 +210,7 @@ fn the_best_rank_leads_and_succeeds_and_ranks_move_no_replica() {
     assert!(map.shards().all(|shard| order(&map, shard) == [2, 0, 1]));
     let drain = plan(&map, vec![node(2, 3, Drained)]);
     commit(&mut map, drain);
-    assert!(map.shards_on(NodeId(2)).all(|shard| order(&map, shard) == [0, 1, 2]));
+    assert!(map.shards_voting_on(NodeId(2)).all(|shard| order(&map, shard) == [0, 1, 2]));
 
     let resume = plan(&map, vec![node(2, 3, Active)]);
     commit(&mut map, resume);
@@ -264,7 +267,7 @@ proptest! {
             let burdens = measures.burdens(&before).into_iter().zip(measures.burdens(&map));
             for ((was, is), (&node, &disk)) in burdens.zip(&measures.disk_bytes) {
                 prop_assert!(is.bytes <= was.bytes.max(disk), "node {node} is filled");
-                let has_gained = map.shards_on(node).any(|it| !before.replicas(it).contains(&node));
+                let has_gained = map.shards_voting_on(node).any(|it| !before.replicas(it).contains(&node));
                 prop_assert!(node.0 != drained || !has_gained);
             }
         }

@@ -14,6 +14,14 @@ async fn on_failing_disks() -> (Cluster, PathBuf) {
 
 pub async fn with_failing_disks(nodes: usize, config: &str) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::stopped(nodes, config);
+    let faults = fit_failing_disks(&mut cluster).await;
+    cluster.found(nodes, 2).await;
+    cluster.run("put lobby topic news").await.text();
+    (cluster, faults)
+}
+
+/// Takes effect as nodes restart.
+pub async fn fit_failing_disks(cluster: &mut Cluster) -> PathBuf {
     let faults = cluster.data_dir(0).with_file_name("faults");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/harness/failing_disk.c");
     cluster
@@ -21,9 +29,7 @@ pub async fn with_failing_disks(nodes: usize, config: &str) -> (Cluster, PathBuf
         .await;
     cluster.set_env("LD_PRELOAD", format!("{}/disk.so", faults.display()).leak());
     cluster.set_env("FAULTS", faults.display().to_string().leak());
-    cluster.found(nodes, 2).await;
-    cluster.run("put lobby topic news").await.text();
-    (cluster, faults)
+    faults
 }
 
 #[tokio::test]

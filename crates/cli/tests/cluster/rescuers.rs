@@ -78,7 +78,7 @@ async fn a_node_on_which_a_shard_was_rescued_is_removed_only_once_that_has_been_
     eventually("it knows of the move", async || {
         let map = map_of(&cluster, index(rescuer));
         map.node(rescuer).unwrap().state.holds_replicas()
-            && map.possible_holders(SHARD).all(|it| it != rescuer)
+            && map.possible_voters(SHARD).all(|it| it != rescuer)
     })
     .await;
 
@@ -110,7 +110,7 @@ async fn nodes_whose_old_group_has_resumed_are_removed_only_once_their_shard_has
     let running =
         Vec::from_iter(cluster.nodes().filter(|&it| old[..2].iter().all(|&n| index(n) != it)));
     let knows = |&node: &usize| {
-        map_of(&cluster, node).possible_holders(SHARD).all(|it| !old[..2].contains(&it))
+        map_of(&cluster, node).possible_voters(SHARD).all(|it| !old[..2].contains(&it))
     };
     eventually("every node knows of the moves", async || running.iter().all(knows)).await;
     let new = map_of(&cluster, running[0]).replicas(SHARD).to_vec();

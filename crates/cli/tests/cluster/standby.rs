@@ -11,8 +11,8 @@ use crate::harness::{Cluster, Load, eventually};
 use crate::placement::await_figures;
 use crate::recover::map_of;
 
-const HOME: Range<usize> = 0..3;
-const FAR: Range<usize> = 3..6;
+pub const HOME: Range<usize> = 0..3;
+pub const FAR: Range<usize> = 3..6;
 const SHARDS: u32 = 8;
 
 /// The far nodes have yet to start. Three more can replace those at home.
@@ -34,7 +34,7 @@ async fn start(cluster: &mut Cluster, nodes: Range<usize>) {
     }
 }
 
-async fn await_far_copies(cluster: &Cluster) {
+pub async fn await_far_copies(cluster: &Cluster) {
     eventually("no far copy is behind", async || {
         let status = cluster.status().await;
         let is_settled = status
@@ -46,7 +46,7 @@ async fn await_far_copies(cluster: &Cluster) {
     .await;
 }
 
-async fn with_standby(config: &str) -> Cluster {
+pub async fn with_standby(config: &str) -> Cluster {
     let mut cluster = found(config).await;
     start(&mut cluster, FAR).await;
     await_far_copies(&cluster).await;
@@ -54,7 +54,7 @@ async fn with_standby(config: &str) -> Cluster {
 }
 
 /// A purge ends only once every replica has applied all that was committed when it began.
-async fn lose_home_once_all_has_arrived(cluster: &mut Cluster) {
+pub async fn lose_home_once_all_has_arrived(cluster: &mut Cluster) {
     cluster.run("purge --wait").await.text();
     cluster.kill(HOME);
 }

@@ -144,7 +144,7 @@ impl Draft<'_> {
 
     fn shards_touching(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {
         let map = self.map;
-        map.shards().filter(move |&shard| map.possible_holders(shard).any(|id| nodes.contains(&id)))
+        map.shards().filter(move |&shard| map.possible_voters(shard).any(|id| nodes.contains(&id)))
     }
 }
 

@@ -45,8 +45,9 @@ fn a_decommission_is_refused_if_only_a_drained_node_could_take_a_replica_from_be
     let racked = |node: &NodeInfo| NodeInfo { rack: (node.id.0 % 3).to_string(), ..node.clone() };
     let nodes = map(1, 6).nodes().iter().map(racked).collect();
     let mut map = flotilla_placement::found(flotilla_types::ClusterId(1), nodes, 2, 16).unwrap();
-    let is_apart =
-        |&id: &u32| !map.shards_on(NodeId(1)).any(|it| map.replicas(it).contains(&NodeId(id)));
+    let is_apart = |&id: &u32| {
+        !map.shards_voting_on(NodeId(1)).any(|it| map.replicas(it).contains(&NodeId(id)))
+    };
     let drained = [1, [2, 5].into_iter().find(is_apart).unwrap()];
     change(&mut map, &[], operator(Action::Drain, &drained)).unwrap();
     let refusal = change(&mut map, &[], operator(Action::Decommission, &[4])).unwrap_err();
@@ -83,7 +84,7 @@ fn a_decommission_puts_no_shard_on_both_a_drained_node_and_one_that_is_down() {
                 Ok(()) => allowed += 1,
             }
             let is_beside = |shard| map.replicas(shard).contains(&NodeId(down));
-            let needed = map.shards_on(NodeId(drained)).any(is_beside);
+            let needed = map.shards_voting_on(NodeId(drained)).any(is_beside);
             assert!(!needed, "{drained} is needed once {leaving} has left, with {down} down");
         }
     }
@@ -278,16 +279,16 @@ fn a_death_is_mended_but_an_outage_is_waited_out() {
         change(&mut map, &[1, 2, 3], Kind::Silent(1)).unwrap_err().message().contains("outage")
     );
     change(&mut map, &[1, 2], Kind::Silent(1)).unwrap();
-    assert_eq!(map.shards_on(NodeId(1)).count(), 0);
+    assert_eq!(map.shards_voting_on(NodeId(1)).count(), 0);
     change(&mut map, &[2], Kind::Returned(1)).unwrap();
-    assert!(map.shards_on(NodeId(1)).count() >= 19);
+    assert!(map.shards_voting_on(NodeId(1)).count() >= 19);
 }
 
 #[test]
 fn dead_nodes_that_a_shard_still_needs_show_their_replicas_and_are_not_decommissioned() {
     let mut map = map(1, 9);
     let dead = [0, 1].map(|rank| map.replicas(ShardId(0))[rank].0);
-    let held = map.shards_on(NodeId(dead[0])).filter(|&it| it != ShardId::DIRECTORY).count();
+    let held = map.shards_voting_on(NodeId(dead[0])).filter(|&it| it != ShardId::DIRECTORY).count();
     dead.iter().for_each(|&id| change(&mut map, &dead, Kind::Silent(id)).unwrap());
     let refusal = change(&mut map, &dead, operator(Action::Decommission, &dead)).unwrap_err();
     assert!(refusal.message().contains("no majority"), "{refusal}");
@@ -339,7 +340,7 @@ fn a_plan_is_carried_over_to_a_map_that_changed_while_it_was_made() {
             .unwrap();
     assert_eq!((second.version(), state(&second, 1)), (3, NodeState::Drained));
     assert_eq!(second.survey()[0].preferred_leaders, 0);
-    assert!(second.shards_on(NodeId(5)).eq(first.shards_on(NodeId(5))));
+    assert!(second.shards_voting_on(NodeId(5)).eq(first.shards_voting_on(NodeId(5))));
 }
 
 #[test]

@@ -90,7 +90,7 @@ pub(crate) fn combine(
     let shard_bytes = Vec::from_iter(sizes.into_iter().map(on_disk));
     let load = |shard: ShardId| {
         let on = |node| measurements.get(&node)?.shard_loads.get(&shard.0).copied();
-        map.possible_holders(shard).filter_map(on).max().unwrap_or(0)
+        map.possible_voters(shard).filter_map(on).max().unwrap_or(0)
     };
     let shard_loads = shards().map(load).collect();
     let measures = Measures { shard_bytes, shard_loads, ..disks(measurements, least_bytes) };

@@ -24,7 +24,7 @@ impl Recovery {
                 answer.reports.iter().filter(|it| !it.quarantined && it.voters.contains(&node.0));
             let voters = voters.map(|it| (ShardId(it.shard), node));
             unknown
-                .extend(voters.filter(|it| map.possible_holders(it.0).all(|known| known != node)));
+                .extend(voters.filter(|it| map.possible_voters(it.0).all(|known| known != node)));
         }
         self.record(unknown, patience).await
     }

@@ -179,14 +179,14 @@ impl Recovery {
         check_none(self.absent(present(&self.map).map(|seat| seat.id), survey))
     }
 
-    /// Those that may have a say in `shard`, and do not answer. One that has joined during this run has none, unless
-    /// it votes.
+    /// Those that may have a copy of `shard`, and do not answer. The best may be a standby, or one that a move left on
+    /// any node. A node that has joined during this run counts only if it votes.
     fn absent_from(&self, shard: ShardId, remains: &Remains, survey: &Survey) -> BTreeSet<NodeId> {
         if shard == ShardId::DIRECTORY {
             return self.absent(present(&self.map).map(|seat| seat.id), survey);
         }
-        let holders = self.map.possible_holders(shard).filter(|&node| self.has_promised(node));
-        self.absent(holders.chain(remains.voters()), survey)
+        let known = present(&self.map).map(|seat| seat.id).filter(|&node| self.has_promised(node));
+        self.absent(known.chain(remains.voters()), survey)
     }
 
     /// Those of `nodes` that neither answer nor are declared lost.
@@ -390,7 +390,7 @@ impl Recovery {
     async fn submit(&mut self, change: Kind, patience: Duration) -> Result<(), Status> {
         let deadline = Instant::now() + patience;
         loop {
-            let holders = self.map.possible_holders(ShardId::DIRECTORY);
+            let holders = self.map.possible_voters(ShardId::DIRECTORY);
             let candidates = holders.filter(|node| self.up.contains(node)).collect();
             match controller::submit_to(&self.dialer, &self.map, candidates, change.clone()).await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,

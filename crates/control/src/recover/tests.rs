@@ -1,4 +1,5 @@
 use flotilla_multiraft::Membership;
+use flotilla_placement::NodeInfo;
 use flotilla_types::Incarnation;
 
 use super::discovery::remnant;
@@ -71,6 +72,20 @@ fn a_majority_that_could_resume_is_fenced_whole_before_its_survivor_is_chosen() 
 fn a_node_that_may_return_is_waited_for() {
     let refusal = judge(&[1], &[3], &[(1, 2, 9)]).unwrap_err();
     assert!(matches!(refusal, RecoverError::Waits(nodes) if nodes == [2]));
+}
+
+#[test]
+fn no_survivor_is_chosen_while_a_node_without_a_vote_is_silent() {
+    let mut recovery = judge(&[1, 2, 3], &[], &[]).unwrap();
+    let mut delta = recovery.map.next_delta();
+    delta.nodes = vec![NodeInfo { id: NodeId(4), ..recovery.map.nodes()[0].clone() }];
+    delta.standbys = vec![(ShardId(0), Some(NodeId(4)))];
+    recovery.map.apply(&delta).unwrap();
+    recovery.lost = [2, 3].map(NodeId).into();
+    let survey = Survey { reports: [(NodeId(1), Default::default())].into() };
+    let remains = Remains(vec![replica(&(1, 2, 9))]);
+    let refusal = recovery.reconsider(ShardId(0), remains, &survey, &[]).unwrap_err();
+    assert!(matches!(refusal, RecoverError::Waits(nodes) if nodes == [4]));
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Supervisor {
     }
 
     fn found(&mut self, map: &ClusterMap, replicas: &mut Replicas) {
-        for shard in map.shards_on(self.me.node) {
+        for shard in map.shards_voting_on(self.me.node) {
             if replicas.stripes().contains(shard) && !replicas.has_ever_held(shard) {
                 let nodes = map.replicas(shard).iter().filter_map(|&node| map.node(node));
                 let membership =

@@ -209,6 +209,10 @@ impl Supervisor {
 
 fn is_seated(Worker { replicas, .. }: &Worker, me: NodeId, map: &ClusterMap) -> bool {
     let leaving = map.moving().filter(|&shard| map.previous_replicas(shard).contains(&me));
-    let mut own = map.shards_on(me).chain(leaving).filter(|&it| replicas.stripes().contains(it));
+    let mut own =
+        map.shards_voting_on(me).chain(leaving).filter(|&it| replicas.stripes().contains(it));
+    // A standby never gets a vote. It is made from a snapshot, so it has its place once it exists.
+    let mut held = map.shards_held_on(me).filter(|&it| replicas.stripes().contains(it));
     own.all(|shard| replicas.replica(shard).is_some_and(|it| it.is_seated()))
+        && held.all(|shard| replicas.replica(shard).is_some())
 }

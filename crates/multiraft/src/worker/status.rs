@@ -47,7 +47,7 @@ impl Worker {
     /// The nodes that have any of its shards, or are meant to. It walks the map, so not under the lock.
     pub(super) fn find_neighbours(&mut self, env: &Env) -> BTreeSet<NodeId> {
         let (mut nodes, stripes) = (NodeSet::default(), self.replicas.stripes());
-        let wanted = env.map.into_iter().flat_map(|map| map.wanted_on(env.me.node));
+        let wanted = env.map.into_iter().flat_map(|map| map.shards_held_on(env.me.node));
         let wanted = wanted.filter(|&shard| stripes.contains(shard)).map(|shard| (shard, &[][..]));
         for (shard, members) in wanted.chain(self.replicas.member_nodes()) {
             nodes.extend(members.iter().chain(env.target(shard)).copied());

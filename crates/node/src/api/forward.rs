@@ -94,7 +94,7 @@ impl Front {
             return here().await;
         }
         let mut search =
-            Search { is_read, ..Search::new(map.possible_holders(shard).collect(), *us) };
+            Search { is_read, ..Search::new(map.possible_voters(shard).collect(), *us) };
         // A replica here knows the leader better than any earlier search.
         let is_elsewhere = search.node != *us;
         if is_elsewhere {

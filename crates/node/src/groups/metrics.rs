@@ -72,7 +72,7 @@ async fn read(front: &Front, kept: &mut Option<Arc<Client>>) -> Result<Vec<Group
     let membership = front.membership()?;
     let (map, us) = (&membership.map, membership.node);
     let shard = map.tokens().shard_of(GROUPS_PREFIX.as_bytes());
-    if map.format() < FormatVersion::V7 || map.possible_holders(shard).all(|it| it != us) {
+    if map.format() < FormatVersion::V7 || map.possible_voters(shard).all(|it| it != us) {
         return Ok(Vec::new());
     }
     let client = kept.insert(front.own_client.get(&membership).await?);

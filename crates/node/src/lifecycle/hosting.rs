@@ -130,8 +130,7 @@ impl Node {
         runtime: Handle,
     ) -> Result<FirstLoop, Failure> {
         let (began, incarnation) = (Instant::now(), self.data_dir.incarnation);
-        let replicas = map.shards_on(node).count()
-            + map.shards().filter(|&it| map.standby(it) == Some(node)).count();
+        let replicas = map.shards_held_on(node).count();
         let huge_pages = HugeHeap::for_node(replicas, self.config.memory.as_u64());
         let config = self.config.beside(replicas);
         let seat = map.node(node).expect("a member has a seat");

@@ -761,7 +761,7 @@ fn a_witness_that_wakes_after_a_restart_causes_no_election(stamp_file: bool) {
         let pause = sim.inject(Fault::Pause(witness));
         sim.run_for(ms(200));
         sim.heal(&loss);
-        let shared = [a, witness].map(|node| Vec::from_iter(sim.map().shards_on(node)));
+        let shared = [a, witness].map(|node| Vec::from_iter(sim.map().shards_voting_on(node)));
         sim.vouch_after_refusal(*shared[0].iter().find(|it| shared[1].contains(it)).unwrap());
         sim.run_for(ms(3000 + 25 * moment));
         sim.expect_no_election(|sim| {

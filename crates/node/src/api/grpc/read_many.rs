@@ -79,7 +79,7 @@ impl Front {
                         replies[index].result = Some(error.into());
                         continue;
                     }
-                    let leader = membership.map.possible_holders(shard).next();
+                    let leader = membership.map.possible_voters(shard).next();
                     let group = groups.entry(leader.filter(|_| context.may_forward)).or_default();
                     group.push(Read { index, shard, query });
                 }

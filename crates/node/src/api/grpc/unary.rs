@@ -36,7 +36,7 @@ impl Front {
         let is_read = matches!(request, Request::Read(_));
         let sought = Sought { shard, request_bytes: bytes_of(&request), is_read };
         // Without a replica here it may never be wanted, and nothing counts its memory.
-        let is_here = membership.map.possible_holders(shard).any(|it| it == membership.node);
+        let is_here = membership.map.possible_voters(shard).any(|it| it == membership.node);
         let mut first = is_here.then_some(first);
         let here = || {
             let call = first.take().unwrap_or_else(|| Call::new(0, request.clone(), tokens));

@@ -172,11 +172,11 @@ impl Relays {
         }
         let (word, bit) = (shard.0 as usize / 64, 1 << (shard.0 % 64));
         self.own_shards.resize(self.own_shards.len().max(word + 1), 0);
-        if self.own_shards[word] & bit != 0 || map.possible_holders(shard).any(|node| node == *us) {
+        if self.own_shards[word] & bit != 0 || map.possible_voters(shard).any(|node| node == *us) {
             self.own_shards[word] |= bit;
             return Some(*us);
         }
-        map.possible_holders(shard).find(|&node| self.is_sound(node, map))
+        map.possible_voters(shard).find(|&node| self.is_sound(node, map))
     }
 
     fn is_sound(&mut self, node: NodeId, map: &ClusterMap) -> bool {
