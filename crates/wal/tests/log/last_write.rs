@@ -101,6 +101,47 @@ fn a_power_cut_at_any_step_of_the_last_writes_repair_loses_nothing() {
     });
 }
 
+/// The first page of each of the last two groups is destroyed, so no header shows that either was written.
+fn with_two_hidden_groups(check: impl Fn(Arc<SimDisk>, Batches, &str)) {
+    for (count, len) in (2..=16).flat_map(|n| [100, 9000, 30_000].map(|len| (n, len))) {
+        let (disk, ..) = log_of(LEAST, count, len);
+        for (path, pages) in [count - 1, count].map(|no| locate(&disk, no, len)) {
+            overwrite(&disk, &path, pages[0], &payload(99, PAGE_BYTES));
+        }
+        check(disk, batches(1..=count, len), &format!("{count} of {len} bytes"));
+    }
+}
+
+#[test]
+fn one_bad_page_in_each_of_the_last_two_writes_loses_nothing() {
+    with_two_hidden_groups(|disk, all, story| {
+        for _ in 0..2 {
+            let (wal, replayed) = open(&disk, LEAST, 1).unwrap();
+            assert!(replayed == all, "{story}");
+            for (skipped, &(first, _)) in all.iter().enumerate() {
+                assert!(wal.reader().read(first, usize::MAX).unwrap() == all[skipped..], "{story}");
+            }
+            disk.power_loss();
+        }
+    });
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_the_repair_of_two_writes_loses_nothing() {
+    with_two_hidden_groups(|damaged, all, story| {
+        for step in 0.. {
+            let disk = Arc::new(damaged.image());
+            disk.cut_power_after(step);
+            open(&disk, LEAST, 1).ok();
+            if disk.fault_pending() {
+                break;
+            }
+            disk.power_loss();
+            assert!(open(&disk, LEAST, 1).unwrap().1 == all, "{story}, step {step}");
+        }
+    });
+}
+
 #[test]
 fn a_bad_page_and_a_power_loss_during_the_next_write_lose_nothing() {
     for (count, len) in (1..=6).flat_map(|n| [100, 9000, 30_000].map(|len| (n, len))) {
