@@ -17,7 +17,7 @@ zoneLabel: topology.kubernetes.io/zone
 
 # A pod that is replaced counts as a reboot. While this is false, the shards that it shares with a pod which is down
 # wait for that pod, or for `flotilla vouch`. Set it only if no data volume is ever put back to a snapshot or a clone:
-# with it, that can lose acknowledged writes. See docs/operating/disks.md.
+# with it, that can lose acknowledged writes. It costs each write one more sync. See docs/operating/disks.md.
 diskNeverRestored: false
 
 # The rest of flotilla.toml: see docs/operating/configuration.md.

@@ -38,6 +38,6 @@ It would work if the stamp held the last batch itself, so that the log could be 
 
 The price is that an honest power loss which tears a write in two or more pages, and spares its header, brings back the wait for that node. How often real disks do that was not measured. My first fix looked only at headers that could be read, and the next attack hit the header too. Parity usually gives that back, so a header that is worked out now counts as well.
 
-**Still open, under `false-vouch`:** if the header's page and another are destroyed whole, nothing that remains can be shown to belong to a group. That looks like a write that was never begun, as on a disk that lied about its sync. Noticing that the next slot of parity has changed would narrow it again, and would not close it.
+**That left a hole, which [a synced stamp has since closed](../bugs/one-damaged-disk-lost-a-write.md):** if the header's page and another are destroyed whole, nothing that remains can be shown to belong to a group. That looks like a write that was never begun, as on a disk that lied about its sync. Noticing that the next slot of parity has changed would narrow it again, and would not close it.
 
 **The record outlived a return to release 0.3,** which does not know to delete it, and then covered a disk that had been restored meanwhile. None is now made or honoured until the data directory needs format 7.

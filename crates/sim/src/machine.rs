@@ -125,8 +125,12 @@ impl Machine {
         let disk = Arc::new(SimDisk::new(id.0.into()));
         let stamp_file =
             shape.stamp_file.then(|| Place { disk: disk.clone(), name: "stamp".into() });
-        let safeguards =
-            Safeguards { strict_rejoin: shape.strict_rejoin, memory: empty_tmpfs(), stamp_file };
+        let safeguards = Safeguards {
+            strict_rejoin: shape.strict_rejoin,
+            memory: empty_tmpfs(),
+            stamp_file,
+            syncs_own_stamp: false,
+        };
         Machine {
             id,
             data: DataDirectory::empty(dice, &safeguards),

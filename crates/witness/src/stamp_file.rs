@@ -3,7 +3,7 @@
 //!
 //! | Where | Synced | What it is for |
 //! |---|---|---|
-//! | The data directory | Never | It tells a damaged last batch from a torn one |
+//! | The data directory | Only under `disk_never_restored` | It tells a damaged last batch from a torn one, and for certain if it is synced |
 //! | A tmpfs | No need | It proves the disk current after a restart of the process. No image of a disk holds it |
 //! | `stamp_dir`, if set | Each time | It proves that after a reboot too |
 //!
@@ -104,6 +104,17 @@ impl StampFiles {
     /// disk replaces that page, which a later start might have read.
     pub fn unreadable_proof(&self) -> Option<&str> {
         Some(&self.elsewhere.as_ref()?.spoilt.as_ref()?.name)
+    }
+
+    /// Whether the data directory's own stamp rules out that any batch after `last` was acknowledged. That means
+    /// something only if the stamp was synced each time, and the disk is no old copy. Ask before the disk is judged.
+    pub fn own_ends_by(&self, last: BatchNo) -> bool {
+        match self.local.pages.map(|page| page.filter(|it| it.incarnation == self.incarnation)) {
+            [Some(one), Some(other)] => one.batch.max(other.batch) <= last,
+            // The page that is gone may have spoken of the next sync.
+            [Some(only), None] | [None, Some(only)] => only.batch < last,
+            [None, None] => false,
+        }
     }
 
     /// The last batch that the node can have acknowledged, if a stamp that may prove the disk says so.

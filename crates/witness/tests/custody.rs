@@ -413,3 +413,50 @@ fn data_is_never_given_a_new_identity_and_a_later_format_is_refused() {
     write_atomic(&*disk, "identity", &[8, 0, 0, 0, 9]).unwrap();
     assert!(matches!(open(&disk), Err(CustodyError::Format(8))));
 }
+
+fn with_a_synced_stamp(seed: u64) -> Machine {
+    let mut machine = Machine::new(seed, None);
+    machine.safeguards.syncs_own_stamp = true;
+    assert_eq!(machine.start(), None);
+    machine.write().unwrap();
+    machine
+}
+
+/// What the next start would say of logs that end with each of these batches.
+fn own_stamp_ends_by<const N: usize>(machine: &Machine, ends: [u64; N]) -> [bool; N] {
+    let (_, stamps) =
+        Custody::open(machine.volume.disk.clone(), DATA, &machine.safeguards).unwrap();
+    ends.map(|it| stamps.own_ends_by(BatchNo(it)))
+}
+
+#[test]
+fn a_synced_stamp_in_the_directory_outlasts_a_power_loss_and_shows_where_the_log_ends() {
+    for seed in 0..50 {
+        let mut machine = with_a_synced_stamp(seed);
+        machine.reboot();
+        assert_eq!(own_stamp_ends_by(&machine, [2, 3, 4]), [false, true, true], "seed {seed}");
+        assert_eq!((machine.start(), machine.must_reach()), (Some(Unproved), 3), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_power_loss_while_that_stamp_is_written_leaves_the_logs_end_known() {
+    for (seed, step) in (0..50).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut machine = with_a_synced_stamp(seed);
+        machine.volume.disk.cut_power_after(step);
+        machine.write().unwrap_err();
+        machine.reboot();
+        assert_eq!(own_stamp_ends_by(&machine, [2, 4]), [false, true], "seed {seed}, step {step}");
+    }
+}
+
+#[test]
+fn that_stamp_never_passes_a_log_without_its_last_write_whichever_pages_are_damaged() {
+    for pages in [&[0][..], &[1], &[0, 1]] {
+        let machine = with_a_synced_stamp(1);
+        pages
+            .iter()
+            .for_each(|it| machine.volume.disk.flip_bit("stamp", it * 8 * PAGE_BYTES as u64));
+        assert_eq!(own_stamp_ends_by(&machine, [2]), [false], "{pages:?}");
+    }
+}

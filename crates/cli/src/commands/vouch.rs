@@ -29,11 +29,20 @@ pub struct Args {
 }
 
 pub async fn run(Args { nodes, yes, client }: Args) -> anyhow::Result<()> {
-    if !yes {
-        return Err(Failure::Usage(RISK.into()).into());
-    }
     let admin = client.admin();
-    let status = admin.status().await?;
+    let status = admin.status().await;
+    if !yes {
+        let signs = match &status {
+            Ok(status) => {
+                let ids = resolve(status, &nodes)?;
+                let named = status.nodes.iter().filter(|it| ids.iter().any(|id| id.0 == it.id));
+                named.filter_map(warn_of_a_torn_log).collect()
+            }
+            Err(error) => format!("\nthe nodes could not be asked for signs of damage: {error}"),
+        };
+        return Err(Failure::Usage(format!("{RISK}{signs}")).into());
+    }
+    let status = status?;
     let ids = resolve(&status, &nodes)?;
     let find = |id: u32| match status.nodes.iter().find(|it| it.id == id) {
         None => {
@@ -62,7 +71,18 @@ pub fn advice(status: &ClusterStatus) -> String {
     let cases = [(false, false), (false, true), (true, false), (true, true)];
     let for_peers =
         cases.into_iter().filter_map(|(restored, emptied)| advise(status, restored, emptied));
-    for_peers.chain(status.nodes.iter().filter(|it| waits_alone(it)).map(advise_alone)).collect()
+    let alone = status.nodes.iter().filter(|it| waits_alone(it)).map(advise_alone);
+    for_peers.chain(alone).chain(status.nodes.iter().filter_map(warn_of_a_torn_log)).collect()
+}
+
+fn warn_of_a_torn_log(node: &NodeStatus) -> Option<String> {
+    (node.unproved && node.safeguards?.torn_log).then(|| {
+        format!(
+            "\nnode {}'s log ended in part of a write. A power loss in mid-write leaves that, but so does \
+             damage to a write that was acknowledged, which a vouch would lose",
+            node.id
+        )
+    })
 }
 
 /// Whether it is unconfirmed, and some shard's only voter.

@@ -1,6 +1,5 @@
 //! With `disk_never_restored`, a rebooted node vouches for itself, wherever an operator's vouch would be taken.
 
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::NodeStatus;
 
 use crate::harness::{Cluster, eventually};
@@ -101,34 +100,82 @@ async fn a_declared_node_that_knows_its_disk_to_be_old_loses_no_write() {
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "later");
 }
 
+fn flip_two_bits(group: &mut [u8]) {
+    [2000, 6000].into_iter().for_each(|at| group[at] ^= 1);
+}
+
+fn blank_two_pages(group: &mut [u8]) {
+    group[..8192].fill(0);
+}
+
 #[tokio::test]
 async fn a_declared_node_whose_last_write_is_damaged_waits_and_loses_nothing() {
-    damage_the_last_write(|group| [2000, 6000].into_iter().for_each(|at| group[at] ^= 1)).await;
+    waits_after(flip_two_bits, "true").await;
 }
 
 #[tokio::test]
 async fn a_declared_node_waits_even_if_the_damage_has_hit_that_writes_header() {
-    damage_the_last_write(|group| [3, 6000].into_iter().for_each(|at| group[at] ^= 1)).await;
+    waits_after(|group| [3, 6000].into_iter().for_each(|at| group[at] ^= 1), "true").await;
 }
 
-/// That looks just like a write that was never begun, as it does on a disk that lies about its syncs.
 #[tokio::test]
-#[known_issue("false-vouch", fails_with = "it was served")]
 async fn a_declared_node_waits_even_if_the_first_pages_of_that_write_are_blank() {
-    damage_the_last_write(|group| group[..8192].fill(0)).await;
+    waits_after(blank_two_pages, "true").await;
 }
 
-/// `damage` is given node 1's log from the start of an acknowledged write, which only node 0 has too.
-async fn damage_the_last_write(damage: impl Fn(&mut [u8])) {
+/// What is left of the stamp agrees with what is left of the log.
+#[tokio::test]
+async fn a_declared_node_waits_even_if_that_writes_stamp_is_destroyed_too() {
+    let blank_the_newer_page = "for page in 0 1; do \
+        cmp -s -n 48 -i $((page * 4096)) stamp-before node-1/stamp || \
+        dd if=/dev/zero of=node-1/stamp bs=48 count=1 seek=$((page * 4096)) oflag=seek_bytes conv=notrunc; done";
+    waits_after(blank_two_pages, blank_the_newer_page).await;
+}
+
+/// As if the power had failed before the write was synced, and so before its stamp.
+const TEAR: &str = "cp stamp-before node-1/stamp";
+
+#[tokio::test]
+async fn a_declared_node_does_not_wait_for_a_write_that_its_stamp_shows_was_never_acknowledged() {
     let mut cluster = declared().await;
+    damage_the_last_write(&mut cluster, flip_two_bits, TEAR).await;
+    (1..3).for_each(|node| cluster.restart(node));
+    assert_resumes_in_time(&cluster).await;
+}
+
+#[tokio::test]
+async fn an_operator_hears_of_a_torn_log_before_vouching_and_until_peers_have_confirmed_it() {
+    const WARNING: &str = "node 2's log ended in part of a write";
+    let mut cluster = Cluster::start().await;
+    damage_the_last_write(&mut cluster, flip_two_bits, TEAR).await;
+    cluster.restart(2);
+    let warns = async |cluster: &Cluster| cluster.run("status").await.stdout.contains(WARNING);
+    // The first start wipes the damaged write, so the second must go by what that one found.
+    for _ in 0..2 {
+        cluster.restart(1);
+        eventually("status warns", async || warns(&cluster).await).await;
+        cluster.run("vouch 2").await.fails(2, WARNING);
+        cluster.cut_power([1]);
+    }
+    (0..2).for_each(|node| cluster.restart(node));
+    eventually("it is forgotten", async || !cluster.data_dir(1).join("torn-log").exists()).await;
+    assert!(!warns(&cluster).await);
+}
+
+fn later() -> String {
+    "later-".repeat(2000)
+}
+
+/// `damage` is given node 1's log from the start of its last write, which only node 0 has too.
+/// The command `on_stamp` finds node 1's stamp from before that write in `stamp-before`.
+async fn damage_the_last_write(cluster: &mut Cluster, damage: fn(&mut [u8]), on_stamp: &str) {
     cluster.kill([2]);
     cluster.run("put lobby other key").await.text();
-    // The stamp in the data directory is never synced, so a power loss takes its last changes.
     cluster.shell("cp node-1/stamp stamp-before").await;
-    let later = "later-".repeat(2000);
+    let later = later();
     cluster.client().await.put("lobby", "topic", later.clone()).await.unwrap();
     cluster.cut_power([1, 0]);
-    cluster.shell("cp stamp-before node-1/stamp").await;
+    cluster.shell(on_stamp).await;
     let mut copies = 0;
     for segment in std::fs::read_dir(cluster.data_dir(1).join("wal")).unwrap() {
         let path = segment.unwrap().path();
@@ -140,20 +187,24 @@ async fn damage_the_last_write(damage: impl Fn(&mut [u8])) {
         }
     }
     assert_eq!(copies, 1);
+}
 
-    // The first start wipes the damaged write, so the second must go by what that one found.
+async fn waits_after(damage: fn(&mut [u8]), on_stamp: &str) {
+    let mut cluster = declared().await;
+    damage_the_last_write(&mut cluster, damage, on_stamp).await;
+
+    // The first start may mend the traces, so the second must go by what that one found.
     cluster.restart(2);
+    let waits = |cluster: &Cluster| cluster.log_text(1).matches("this node waits").count();
     for _ in 0..2 {
+        let earlier = waits(&cluster);
         cluster.restart(1);
-        eventually("it runs", async || {
-            cluster.status().await.nodes.iter().filter(|it| it.up).count() == 2
-        })
-        .await;
+        eventually("it says that it waits", async || waits(&cluster) > earlier).await;
         let read = cluster.run("get lobby topic --timeout 4s").await;
         assert_eq!(read.status, Some(1), "it was served: {read:?}");
         cluster.cut_power([1]);
     }
     assert!(!cluster.log_text(1).contains(VOUCHES));
     (0..2).for_each(|node| cluster.restart(node));
-    assert_eq!(cluster.run("get lobby topic").await.text().trim(), later);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), later());
 }

@@ -21,6 +21,7 @@ use tonic::Status;
 use crate::driver::{Call, HostHandle, Mailbox};
 use crate::lifecycle::never_restored::Declaration;
 use crate::lifecycle::stamp_places::StampPlaces;
+use crate::lifecycle::torn_log::TornLog;
 use crate::os::{clock, process};
 use crate::purge::Purges;
 use crate::server::limits::refusals::Refusals;
@@ -39,6 +40,7 @@ pub struct Storage {
     /// As the node has started, but for its declaration.
     pub safeguards: v1::Safeguards,
     pub declaration: Arc<Declaration>,
+    pub torn_log: Arc<TornLog>,
 }
 
 impl Local {
@@ -157,7 +159,9 @@ impl LocalNode for Local {
     fn safeguards(&self) -> v1::Safeguards {
         let disk_never_restored = self.1.declaration.is_in_force();
         let waits_after_reboot = self.1.safeguards.waits_after_reboot && !disk_never_restored;
-        v1::Safeguards { disk_never_restored, waits_after_reboot, ..self.1.safeguards }
+        // A declaration stands only if a synced stamp has shown that nothing acknowledged is missing.
+        let torn_log = self.1.torn_log.is_noted() && !disk_never_restored;
+        v1::Safeguards { disk_never_restored, waits_after_reboot, torn_log, ..self.1.safeguards }
     }
 
     async fn vouch(&self) -> Option<Result<Condition, String>> {

@@ -17,6 +17,7 @@ use super::machine_name::ThisMachine;
 use super::never_restored::Subject;
 use super::{Node, bad_sectors, memory_stamp, safeguards};
 use crate::api::local::Local;
+use crate::api::local::Storage;
 use crate::config::Config;
 use crate::driver::pools::{Log, LogThread, Pools, Readers};
 use crate::driver::{Driver, FirstLoop, Message, Upkeep};
@@ -85,7 +86,9 @@ impl Node {
                 Err(error) => error,
             };
             if error.is_of_a_wrong_folder(node.data_dir.stamped) && data_dir::can_refill(&map) {
-                let trouble = format!("wal/ or state/ is old, or another node's ({error})");
+                let trouble = format!(
+                    "wal/ has lost writes, or it or state/ is old, or another node's ({error})"
+                );
                 runtime.block_on(await_other_copies(&control, &map, &trouble));
             }
             match error {
@@ -207,7 +210,8 @@ impl Node {
         Box::new(move || {
             let node = self.clone();
             runtime.spawn_blocking(move || {
-                let tidied = node.data_dir.on_healed(refilled);
+                let torn_log = &node.local.1.torn_log;
+                let tidied = node.data_dir.on_healed(refilled).and_then(|()| torn_log.forget());
                 if let Err(error) = tidied.and_then(|()| node.stamp_places.forget_others()) {
                     tracing::warn!(%error, "cannot tidy the data directory");
                 }
@@ -233,7 +237,8 @@ impl Node {
         let (owner, from) = (Some(identity.incarnation), recovery.replay_from());
         let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
         let last_acknowledged = self.data_dir.custody.lock().last_acknowledged(stamps);
-        let on_partial_group = &|| self.local.1.declaration.void();
+        let Storage { declaration, torn_log, .. } = &self.local.1;
+        let on_partial_group = &|| torn_log.note();
         let reach = Reach { must_reach, last_acknowledged, on_partial_group };
         let (disk, lifts_cap) = (self.data_dir.disk.clone(), recovery.lifts_cap());
         let replay = |number, payload| recovery.replay(number, payload, &ThreadForEach);
@@ -241,10 +246,16 @@ impl Node {
             Wal::open_for(owner, disk, self.config.log(), lifts_cap, from, reach, replay)?;
         recovery.succeed(stamps.predecessor());
         recovery.share_date(self.proven_date.clone());
+        // Judging the disk writes the stamp anew, so the next start could not tell.
+        if !stamps.own_ends_by(wal.last()) {
+            declaration.void().map_err(Failure::Declaration)?;
+        }
         let suspicion = self.data_dir.suspicion(recovery.log_end(wal.last()), stamps);
         if let Some(suspicion) = suspicion.map_err(Failure::Stamp)? {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
             recovery.rejoin_strictly(suspicion);
+        } else {
+            torn_log.forget().map_err(Failure::Stamp)?;
         }
         recovery.set_replayed_bytes(wal.replayed_bytes());
         wal.set_allowance(self.config.log_allowance());

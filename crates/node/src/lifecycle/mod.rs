@@ -17,6 +17,7 @@ mod rebirth;
 mod safeguards;
 pub mod stamp_places;
 pub mod stops;
+pub(crate) mod torn_log;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -211,6 +212,7 @@ async fn serve(options: Options, pause: Arc<Pause>) -> Result<(), Failure> {
         stamp_places: stamp_places.clone(),
         safeguards,
         declaration,
+        torn_log: Arc::new(torn_log::TornLog::read(disk.clone()).map_err(Failure::Stamp)?),
     };
     let local = Local(host.clone(), storage);
     let control = Control::open(settings, data_dir.custody.clone(), disk, local.clone())?;

@@ -2,16 +2,17 @@
 //!
 //! ```text
 //! $CACHE_DIRECTORY or /var/tmp / flotilla-UID / hash of the address .never-restored
-//! file = "1 CLUSTER NODE INCARNATION MACHINE PATH", checksummed
+//! file = "2 CLUSTER NODE INCARNATION MACHINE PATH", checksummed
 //! ```
 //!
 //! A configuration may be copied anywhere, so the setting alone counts for nothing. The node writes this *declaration*
 //! only while its disk is known to be current. A later start that finds the very same one may vouch for itself. Any
 //! other start deletes it, and is judged as if the setting were off. Deleting the file is always safe.
 //!
-//! The word is about copies, and not about damage. So a start that finds part of a group at the end of the log deletes
-//! the declaration too, since that group may have been acknowledged. None is made or honoured in a data directory that
-//! release 0.3 could run on, since that release would not delete it.
+//! The word is about copies, and not about damage. So the node also syncs the stamp in its data directory before it
+//! acknowledges anything, and a start whose stamp cannot show where the log ends deletes the declaration too.
+//! Release 0.4 does not sync that stamp. Its declarations begin with "1", so each release deletes the other's.
+//! None is made or honoured in a data directory that release 0.3 could run on, since that release would not delete it.
 
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
@@ -50,7 +51,7 @@ impl Subject {
         machine: &ThisMachine,
         data_dir: &Path,
     ) -> io::Result<Subject> {
-        let names = format!("1 {cluster} {node} {incarnation} {} ", machine.name(true));
+        let names = format!("2 {cluster} {node} {incarnation} {} ", machine.name(true));
         Ok(Subject([names.as_bytes(), data_dir.canonicalize()?.as_os_str().as_bytes()].concat()))
     }
 }
@@ -172,9 +173,9 @@ impl Declaration {
     async fn vouch(&self, local: &Local) -> Result<(), String> {
         if !self.is_in_force() {
             return Err(
-                "it has not been recorded for this node, machine and data directory, or the log ended in part of a \
-                 write, which may have been acknowledged and then damaged. It will be recorded once the disk is \
-                 confirmed or vouched for, and format 7 is in force"
+                "it has not been recorded for this node, machine and data directory, or the file `stamp` is damaged and \
+                 cannot show where the log ends. It will be recorded once the disk is confirmed or vouched for, and \
+                 the cluster has format 7 or later"
                     .into(),
             );
         }

@@ -83,6 +83,7 @@ pub fn check(
         stamp_dir: stamp_dir.is_some(),
         vmclock: vm_generation::check().is_ok(),
         disk_never_restored: false,
+        torn_log: false,
         waits_after_reboot: stamp_dir.is_none() || config.strict_rejoin,
     })
 }

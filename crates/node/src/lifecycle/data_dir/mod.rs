@@ -4,6 +4,7 @@
 //! lock                    held by the running node
 //! identity, stamp         its incarnation and how far its log is synced, in the witness's custody
 //! stamp-places            where its other stamps are
+//! torn-log                there while a log that ended in part of a write is unconfirmed
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
