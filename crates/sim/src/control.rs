@@ -30,7 +30,7 @@ pub enum Change {
     Resume(NodeId),
 }
 
-/// These begin in the format before the newest, and half of them may finalize the upgrade among their faults.
+/// These begin in format 6 or 7, and half of them may finalize the upgrade among their faults.
 pub const UPGRADING_SEEDS: Range<u64> = 4_000_080_000_000..4_000_081_000_000;
 
 pub(crate) fn founding_map(shape: &Shape, machines: &Machines) -> Arc<ClusterMap> {

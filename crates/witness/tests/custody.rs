@@ -410,8 +410,8 @@ fn data_is_never_given_a_new_identity_and_a_later_format_is_refused() {
     let disk = Arc::new(SimDisk::new(1));
     disk.create_dir("state").unwrap();
     assert!(matches!(open(&disk), Err(CustodyError::Nameless)));
-    write_atomic(&*disk, "identity", &[8, 0, 0, 0, 9]).unwrap();
-    assert!(matches!(open(&disk), Err(CustodyError::Format(8))));
+    write_atomic(&*disk, "identity", &[9, 0, 0, 0, 9]).unwrap();
+    assert!(matches!(open(&disk), Err(CustodyError::Format(9))));
 }
 
 fn with_a_synced_stamp(seed: u64) -> Machine {

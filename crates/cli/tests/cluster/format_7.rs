@@ -1,4 +1,4 @@
-//! All that format 7 added is read from files that an earlier build wrote. `fixtures/make.sh` says what they hold.
+//! All that format 7 added is read from files that release 0.4 wrote. `fixtures/make.sh` says what they hold.
 
 use std::collections::BTreeSet;
 use std::process::Stdio;
@@ -132,6 +132,27 @@ async fn its_data_directory_opens_whole_and_its_cursor_offset_and_group_go_on() 
         // The recovery said that the disks had gone back, so every shard refuses the name from before it.
         let stale = format!("get room topic --addr {}@{}", answer("first_name"), cluster.addr(0));
         finish(flotilla(&stale)).await.fails(1, "recover");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn it_is_finalized_and_keeps_its_name_and_all_its_data_through_a_crash() {
+    let _turn = FIXTURE_ADDR_TURN.lock().await;
+    let mut cluster = copy_of_the_fixture();
+    start(&mut cluster).await;
+    at_the_fixtures_address(&cluster, async {
+        assert_eq!(cluster.run("upgrade --json").await.json()["format"], 7);
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
+        cluster.run("put upgraded format eight").await.text();
+    })
+    .await;
+    cluster.kill([0]);
+    start(&mut cluster).await;
+    at_the_fixtures_address(&cluster, async {
+        holds_all_the_data(&cluster).await;
+        assert_eq!(first_job(&cluster).await, "unseen");
+        assert_eq!(cluster.run("get upgraded format").await.text(), "eight");
     })
     .await;
 }

@@ -1,15 +1,16 @@
-//! The upgrade from the real last release, whose binary `make check-upgrade` builds.
+//! The upgrade from the real releases 0.4 and 0.3, whose binaries `make check-upgrade` builds.
 //!
 //! Beside the rooms' load, both releases' commands and gateways are used at every step, as a fleet of them would be.
 
 use std::path::Path;
 
 use flotilla_client::{Condition, Error};
+use tokio::process::Command;
 
 use crate::backup::{new_cluster, new_directory};
 use crate::fan_out::deliver_through;
 use crate::gateway::Gateway;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, finish};
 use crate::rolling_upgrade::roll_forward_back_and_forward;
 
 const TEXT: &str = "content-type: text/plain";
@@ -52,7 +53,7 @@ async fn use_streams(cluster: &Cluster, step: usize, offset: &mut String) {
 /// Whichever release takes the call, and whichever leads, the guard is refused and never ignored.
 #[tokio::test]
 #[ignore = "`make check-upgrade` runs it"]
-async fn no_node_ignores_a_guard_on_a_number_while_releases_are_mixed() {
+async fn no_node_ignores_a_guard_on_a_number_beside_release_0_3() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.nodes().for_each(|node| cluster.set_predecessor(node, true));
     cluster.restart_all();
@@ -92,8 +93,14 @@ async fn a_loaded_cluster_goes_forward_back_and_forward_again_and_is_finalized()
     let mut cluster = Cluster::stopped(3, "scrub_interval = '1s'");
     cluster.nodes().for_each(|node| cluster.set_predecessor(node, true));
     cluster.restart_all();
-    cluster.run_predecessor("init --shards 8 --nodes 3").await.text();
+    // An older `init` founds the cluster in its own format, as if the last upgrade had never been finalized.
+    let mut init =
+        Command::new(std::env::var_os("FLOTILLA_FOUNDER").expect("run `make check-upgrade`"));
+    init.args(["init", "--shards", "8", "--nodes", "3", "--addr", &cluster.addrs().join(",")]);
+    finish(init).await.text();
     cluster.await_whole().await;
+    let from = cluster.status().await.format.into();
+    assert!(from < 8);
 
     let (_parent, backup) = new_directory();
     let increment = format!("backup {} --incremental", backup.display());
@@ -107,7 +114,7 @@ async fn a_loaded_cluster_goes_forward_back_and_forward_again_and_is_finalized()
     };
     let set_new =
         |cluster: &mut Cluster, node, is_new: bool| cluster.set_predecessor(node, !is_new);
-    roll_forward_back_and_forward(&mut cluster, 6, set_new, after_step).await;
+    roll_forward_back_and_forward(&mut cluster, (from, 8), set_new, after_step).await;
 
     let restored = new_cluster(1, 8).await;
     restored.run(&format!("restore {}", backup.display())).await.text();
@@ -117,5 +124,5 @@ async fn a_loaded_cluster_goes_forward_back_and_forward_again_and_is_finalized()
 
     cluster.stop(0).await;
     cluster.set_predecessor(0, true);
-    cluster.try_node(0, 0).await.fails(1, "it has format 7");
+    cluster.try_node(0, 0).await.fails(1, "it has format 8");
 }

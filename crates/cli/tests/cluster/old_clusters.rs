@@ -54,7 +54,7 @@ async fn a_cluster_of_format_4_opens_whole_in_format_6_and_is_finalized() {
     let (_turn, mut cluster) = stored_cluster(CLUSTER_4).await;
     every_room_has(&cluster, &["one", "two", "three"]).await;
     assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
-    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
+    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
     holds_everything_without_any_one_node(&mut cluster).await;
 }
 
@@ -66,7 +66,7 @@ async fn a_cluster_of_format_5_opens_whole_in_format_6_and_its_cursor_goes_on_on
     assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
     holds_everything_without_any_one_node(&mut cluster).await;
     cluster.run("settle-streams --keep").await.text();
-    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
+    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
     every_room_has(&cluster, &["one", "two", "three", "four"]).await;
 
     let cursor = cluster.data_dir(0).with_file_name("cursor");

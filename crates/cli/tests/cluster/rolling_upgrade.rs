@@ -60,11 +60,11 @@ async fn replace_binary(cluster: &mut Cluster, node: usize, is_successor: bool) 
     cluster.await_whole().await;
 }
 
-/// Takes a cluster whose format is `from` to the next, and checks its rooms. `set_new` gives a node one of the two
+/// Takes a cluster whose format is `from` to the format `to`, and checks its rooms. `set_new` gives a node one of the two
 /// binaries, and `after_step` runs whenever a node has been replaced, and once the upgrade has been finalized.
 pub async fn roll_forward_back_and_forward(
     cluster: &mut Cluster,
-    from: u64,
+    (from, to): (u64, u64),
     set_new: fn(&mut Cluster, usize, bool),
     mut after_step: impl AsyncFnMut(&Cluster),
 ) {
@@ -102,8 +102,8 @@ pub async fn roll_forward_back_and_forward(
         }
         assert!(cluster.nodes().all(|node| !cluster.log_text(node).contains("met a new")));
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], from);
-        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], from + 1);
-        await_format(cluster, from + 1).await;
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], to);
+        await_format(cluster, to).await;
         after_step(cluster).await;
         scrubs_agree(cluster).await;
         cluster.kill([1]);
@@ -124,7 +124,7 @@ pub async fn roll_forward_back_and_forward(
 #[tokio::test(flavor = "multi_thread")]
 async fn going_forward_back_and_forward_again_under_load_and_faults_fails_no_request() {
     let mut cluster = Cluster::with_config("scrub_interval = '1s'").await;
-    roll_forward_back_and_forward(&mut cluster, 7, Cluster::set_successor, async |_| {}).await;
+    roll_forward_back_and_forward(&mut cluster, (8, 9), Cluster::set_successor, async |_| {}).await;
     if std::env::var_os("FLOTILLA_SUCCESSOR").is_some() {
         for novelty in ["command", "record", "message"] {
             assert!(cluster.log_text(1).contains(&format!("met a new {novelty}")), "no {novelty}");
@@ -142,11 +142,11 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
     cluster.await_whole().await;
     let status = cluster.run("status").await.text();
     assert!(
-        status.contains("format 7 is in force")
-            && status.contains("2 of 3 nodes can speak format 8"),
+        status.contains("format 8 is in force")
+            && status.contains("2 of 3 nodes can speak format 9"),
         "{status}"
     );
-    cluster.run("upgrade --finalize").await.fails(1, "node 3 cannot speak format 8");
+    cluster.run("upgrade --finalize").await.fails(1, "node 3 cannot speak format 9");
     cluster.stop(2).await;
     cluster.run("upgrade --finalize").await.fails(1, "there is no answer from node 3");
     cluster.set_successor(2, true);
@@ -158,7 +158,7 @@ async fn a_mixed_cluster_is_founded_at_the_older_format_and_finalized_only_once_
     replace_binary(&mut cluster, 0, true).await;
     for _again in 0..2 {
         let done = cluster.run("upgrade --finalize --json").await.json();
-        assert_eq!([&done["format"], &done["nodes"][0]["directory_format"]], [8, 8]);
+        assert_eq!([&done["format"], &done["nodes"][0]["directory_format"]], [9, 9]);
     }
 }
 
@@ -169,7 +169,7 @@ async fn finalizing_ends_only_once_every_node_has_the_new_format() {
     cluster.found(5, 8).await;
     replace_binary(&mut cluster, 0, true).await;
     let before = cluster.status().await.map_version;
-    assert_eq!(cluster.admin().finalize_upgrade().await.unwrap(), 8);
+    assert_eq!(cluster.admin().finalize_upgrade().await.unwrap(), 9);
     let nodes = cluster.status().await.nodes;
     let unaware = nodes.iter().filter(|it| it.up && it.map_version <= before).count();
     assert_eq!(unaware, 0, "nodes have yet to hear of it");
@@ -195,7 +195,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     cluster.restart(0);
     cluster.await_whole().await;
     cluster.run("upgrade --finalize").await.text();
-    await_format(&cluster, 8).await;
+    await_format(&cluster, 9).await;
 
     cluster.stop(0).await;
     cluster.set_successor(0, false);
@@ -205,13 +205,13 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
         let intact = fs::read(&damaged).unwrap();
         fs::write(&damaged, "damaged").unwrap();
         let before = survey(&directory);
-        cluster.try_node(0, 0).await.fails(1, "it has format 8");
+        cluster.try_node(0, 0).await.fails(1, "it has format 9");
         assert!(before == survey(&directory), "the directory was touched");
         fs::write(&damaged, intact).unwrap();
     }
     for swap in ["mv node-0 after", "rm -r node-0 && mv before node-0"] {
         cluster.shell(swap).await;
-        let complaint = "upgraded to format 8, and this binary speaks only up to 7";
+        let complaint = "upgraded to format 9, and this binary speaks only up to 8";
         cluster.try_node(0, 0).await.fails(1, complaint);
     }
 
@@ -220,7 +220,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     cluster.set_successor(0, true);
     cluster.restart(0);
     cluster.await_whole().await;
-    assert_eq!(cluster.status().await.nodes[0].directory_format, 8);
+    assert_eq!(cluster.status().await.nodes[0].directory_format, 9);
     assert_eq!(cluster.run("get lobby topic").await.text(), "Boats");
 
     // A new incarnation keeps the mark, even with no map and nobody to give it one.
@@ -230,7 +230,7 @@ async fn a_binary_that_is_too_old_for_its_directory_or_its_cluster_says_so_and_h
     eventually("it listens", async || !cluster.http_get(0, "/healthz").await.is_empty()).await;
     cluster.kill([0]);
     cluster.set_successor(0, false);
-    cluster.try_node(0, 0).await.fails(1, "it has format 8");
+    cluster.try_node(0, 0).await.fails(1, "it has format 9");
 }
 
 #[tokio::test]

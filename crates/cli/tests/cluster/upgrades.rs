@@ -113,18 +113,18 @@ async fn is_finalized_and_outlasts_a_crash(fixtures: &str) {
     let (cluster, mut node) = is_opened_and_read(fixtures).await;
     at_the_fixtures_address(&cluster, async {
         assert_eq!(cluster.run("upgrade --json").await.json()["format"], 6);
-        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
+        assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
         holds_the_fixtures_data(&cluster).await;
-        cluster.run("put upgraded format seven").await.text();
+        cluster.run("put upgraded format eight").await.text();
 
         node.kill().await.unwrap();
         node = start_fixture(&cluster).await;
         let formats = cluster.run("upgrade --json").await.json();
         assert!(
-            formats["format"] == 7 && formats["nodes"][0]["directory_format"] == 7,
+            formats["format"] == 8 && formats["nodes"][0]["directory_format"] == 8,
             "{formats}"
         );
-        assert_eq!(cluster.run("get upgraded format").await.text(), "seven");
+        assert_eq!(cluster.run("get upgraded format").await.text(), "eight");
         holds_the_fixtures_data(&cluster).await;
         goes_on_from(fixtures, &cluster).await;
     })
@@ -311,7 +311,7 @@ async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
             fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
             let before = survey(&directory);
             let complaint =
-                format!("it has format {format}, and this version reads only formats 3 to 7");
+                format!("it has format {format}, and this version reads only formats 3 to 8");
             cluster.try_node(0, 0).await.fails(1, &complaint);
             assert!(before == survey(&directory), "the directory was touched");
         }
@@ -361,13 +361,13 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x08\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x09\0\0\0anything").unwrap();
 
     let before = survey(disk.root());
     cluster
         .try_node(0, 0)
         .await
-        .fails(1, "it has format 8, and this version reads only formats 3 to 7");
+        .fails(1, "it has format 9, and this version reads only formats 3 to 8");
     assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();

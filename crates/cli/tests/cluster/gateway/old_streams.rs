@@ -78,7 +78,7 @@ async fn doubtful_streams_outlast_every_read_and_finalizing_and_go_on_if_they_ar
     gateway.send("POST stream/expired", &[TEXT], "b").await.is(204);
     let offset = std::fs::read_to_string(format!("{CLUSTER_5}/offset")).unwrap();
     assert_eq!(gateway.get(&format!("stream/expired?offset={offset}")).await.is(200).body, "b");
-    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 7);
+    assert_eq!(cluster.run("upgrade --finalize --json").await.json()["format"], 8);
 }
 
 #[tokio::test]
