@@ -1,6 +1,7 @@
-# Everything builds with --release, because the simulator and the cluster tests are too slow without it.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 CARGO_FLAGS := --release --locked
+# The tests and the simulator are optimised too, and stop at an overflow or a failed debug assertion.
+CHECKED := --profile checked --locked
 
 DURATION := 1h
 
@@ -44,7 +45,7 @@ test: tools
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
 	$(together) compile-tests compile lint-rust lint build-node build-jvm lint-bindings install-s3 faults-tool check-peers check-kafka check-chart
-	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
+	$(stage) cargo test $(CHECKED) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
 	$(stage) $(MAKE) build drivers
@@ -59,15 +60,15 @@ quick: tools
 	$(together) lint lint-rust quick-tests
 
 # Without LTO and incrementally, in a directory of their own, so that they do not undo what `make test` has built.
-quick-tests: export CARGO_PROFILE_RELEASE_LTO := off
-quick-tests: export CARGO_PROFILE_RELEASE_DEBUG := false
-quick-tests: export CARGO_PROFILE_RELEASE_INCREMENTAL := true
+quick-tests: export CARGO_PROFILE_CHECKED_LTO := off
+quick-tests: export CARGO_PROFILE_CHECKED_DEBUG := false
+quick-tests: export CARGO_PROFILE_CHECKED_INCREMENTAL := true
 quick-tests:
-	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --lib --bins --test transcripts
-	cargo test $(CARGO_FLAGS) --target-dir target/quick --workspace --test stories -- a_few_seeds_of_each_family
+	cargo test $(CHECKED) --target-dir target/quick --workspace --lib --bins --test transcripts
+	cargo test $(CHECKED) --target-dir target/quick --workspace --test stories -- a_few_seeds_of_each_family
 
 compile-tests: tools
-	cargo test $(CARGO_FLAGS) --workspace --no-run
+	cargo test $(CHECKED) --workspace --no-run
 
 lint-rust: tools
 	cargo clippy $(CARGO_FLAGS) --target-dir target/lint --workspace --all-targets -- --deny warnings
@@ -87,14 +88,14 @@ lint: target/venv/installed target/js/installed conformance-scripts
 
 # Runs the simulator over many seeds, on every core: see docs/internals/simulator.md.
 sim: tools
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 1000000000000 --seeds $(or $(SEEDS),10000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000016000000 --seeds $(or $(SEEDS),3000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000034000000 --seeds $(or $(SEEDS),3000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000050000000 --seeds $(or $(SEEDS),3000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000080000000 --seeds $(or $(SEEDS),3000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000062000000 --seeds $(or $(SEEDS),3000)
-	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 4000170000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 1000000000000 --seeds $(or $(SEEDS),10000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000016000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000034000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000050000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000080000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000062000000 --seeds $(or $(SEEDS),3000)
+	cargo run $(CHECKED) --package flotilla-sim -- run --first 4000170000000 --seeds $(or $(SEEDS),3000)
 
 # Plants known bugs in a copy of the tree, and fails unless the simulator or a named test catches each.
 planted: tools target/venv/installed
@@ -202,7 +203,7 @@ stubs:
 # Regenerates the fixtures of the newest format, which is not released, after a change to it: see docs/internals/formats.md.
 fixtures: build
 	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v8
-	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
+	UPDATE_EXPECT=1 cargo test $(CHECKED) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
 
 # The judge's own tests, and then the runs in faults/runs.txt, side by side. MATCH=churn makes only those that name it.
 test-faults: build faults-tool drivers
@@ -231,16 +232,16 @@ known-stalls: build faults-tool drivers
 	taskset -c 0 $(clients) $(LIBRARIES) -parallel 5 -only silent-rack,start-in-silent-rack,cut-from-most,cut-and-isolated,balancer-and-pause -known-issue "starved-client" -up-to 10s
 	$(clients) $(CLIENTS) -hold 40s -only lossy-node,lossy-node-followed -known-issue "lossy-client-link" -up-to 9s
 	$(clients) $(CLIENTS) -only large-and-hiccup -known-issue "large-write-restarts" -large-times-out -up-to 11s
-	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
-	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 surge::
+	cargo test $(CHECKED) --package flotilla --test cluster -- --ignored max_ages::
+	cargo test $(CHECKED) --package flotilla --test cluster -- --ignored --test-threads 1 surge::
 	$(clients) $(foreach n,1 2 3 4 5 6,-driver rust$n=target/release/examples/driver) -only narrow-link-and-cut -known-issue "last-slow-link" -up-to 10s
 
 # What no other check draws, and `make test` cannot afford: see docs/internals/testing.md. The last needs root.
 long-checks: build faults-tool
-	cargo test $(CARGO_FLAGS) --package flotilla-engine --test engine -- --ignored threads::
-	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
-	cargo test $(CARGO_FLAGS) --package flotilla-witness --test rule -- --ignored
-	cargo test $(CARGO_FLAGS) --package flotilla-multiraft --test log_only -- --ignored
+	cargo test $(CHECKED) --package flotilla-engine --test engine -- --ignored threads::
+	cargo test $(CHECKED) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
+	cargo test $(CHECKED) --package flotilla-witness --test rule -- --ignored
+	cargo test $(CHECKED) --package flotilla-multiraft --test log_only -- --ignored
 	target/release/faults cuts
 
 # Upgrades from the last release, and to a build with a further format, and back, under load and faults: see docs/internals/formats.md.
