@@ -192,6 +192,15 @@ impl Admin {
         self.ask_with(&Attempts::default(), list).await
     }
 
+    /// From a map that has every change made before this call. It needs the directory.
+    pub async fn latest_users(&self) -> Result<v1::ListUsersReply, AdminError> {
+        let list = |channel: Channel| async {
+            catch_up(&mut AdminClient::new(channel.clone())).await?;
+            UsersClient::new(channel).list_users(v1::ListUsersRequest {}).await
+        };
+        self.ask_with(&Attempts::default(), list).await
+    }
+
     pub async fn audit(&self, wanted: &v1::AuditRequest) -> Result<v1::AuditReply, AdminError> {
         let audit = |channel| async { OversightClient::new(channel).audit(wanted.clone()).await };
         self.ask_with(&Attempts::default(), audit).await
@@ -222,10 +231,7 @@ impl Admin {
     /// From a map that has every change made before this call. It needs the directory.
     pub async fn latest_max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {
         let read = |mut node: AdminClient<Channel>| async move {
-            // It changes nothing, but the node answers only once it has the directory's map.
-            let nothing =
-                v1::ChangeNodesRequest { action: Action::Resume.into(), ..Default::default() };
-            node.change_nodes(nothing).await?;
+            catch_up(&mut node).await?;
             node.max_ages(v1::MaxAgesRequest {}).await
         };
         self.ask(read).await
@@ -435,6 +441,12 @@ impl Admin {
             }
         }
     }
+}
+
+/// It changes nothing, but the node answers only once it has the directory's map.
+async fn catch_up(node: &mut AdminClient<Channel>) -> Result<(), Status> {
+    let nothing = v1::ChangeNodesRequest { action: Action::Resume.into(), ..Default::default() };
+    node.change_nodes(nothing).await.map(drop)
 }
 
 /// Succeeds if the directory has `rules` now, whichever call gave them.

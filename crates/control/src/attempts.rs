@@ -10,7 +10,7 @@ use crate::dial::is_refusal;
 const NOT_BEGUN: &str = "flotilla-not-begun";
 
 /// Marks the failure of a change that never reached the point at which it could be made.
-pub(crate) fn not_begun(mut status: Status) -> Status {
+pub fn not_begun(mut status: Status) -> Status {
     status.metadata_mut().insert(NOT_BEGUN, 1u32.into());
     status
 }

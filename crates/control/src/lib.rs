@@ -54,6 +54,7 @@ mod upkeep;
 mod users;
 
 pub use admin::{Admin, AdminError};
+pub use attempts::not_begun;
 pub use control::{Contents, Control, ControlError, Settings};
 pub use directory::PARTITION as DIRECTORY_PARTITION;
 pub use dispensable::is_dispensable;

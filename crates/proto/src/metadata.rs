@@ -3,7 +3,7 @@
 use flotilla_types::{ClusterId, Epoch, Error, HistoryName, NodeId};
 use tonic::Status;
 use tonic::codegen::http::{HeaderMap, HeaderValue};
-use tonic::metadata::MetadataMap;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 
 use crate::status_from_error;
 
@@ -15,6 +15,9 @@ pub const NO_FORWARD: &str = "flotilla-no-forward";
 /// In it a node names the user whose call it passes on. Empty if there is none.
 #[doc(hidden)]
 pub const RELAYED_FOR: &str = "flotilla-relayed-for";
+/// Beside that, which of the user's credentials was shown. Earlier releases ignore it.
+#[doc(hidden)]
+pub const CREDENTIAL: &str = "flotilla-credential";
 
 pub const OUTCOME: &str = "flotilla-outcome";
 pub const REASON: &str = "flotilla-reason";
@@ -44,6 +47,29 @@ pub fn named<T>(mut request: tonic::Request<T>, name: Option<HistoryName>) -> to
         request.metadata_mut().insert(NAME, name.as_str().parse().expect("it is a valid header"));
     }
     request
+}
+
+/// For whom a node makes a call. Both are empty if it is for no user.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct OnBehalf {
+    user: AsciiMetadataValue,
+    credential: AsciiMetadataValue,
+}
+
+impl OnBehalf {
+    pub fn of(user: &str, credential: &str) -> OnBehalf {
+        let [user, credential] =
+            [user, credential].map(|it| it.parse().unwrap_or(AsciiMetadataValue::from_static("")));
+        OnBehalf { user, credential }
+    }
+
+    pub fn mark(&self, headers: &mut MetadataMap) {
+        headers.insert(RELAYED_FOR, self.user.clone());
+        if !self.credential.is_empty() {
+            headers.insert(CREDENTIAL, self.credential.clone());
+        }
+    }
 }
 
 /// The name that a call gives, if any.

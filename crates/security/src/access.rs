@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
-use flotilla_types::{Error, Role, User};
+use flotilla_types::feed::GROUPS_PREFIX;
+use flotilla_types::{Error, Role, TokenHash, User};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, ACCESS_FILE, File, SetupError};
+
+const EXPORT_BEGINS: &str = "# Start of `flotilla user export`";
+const EXPORT_ENDS: &str = "# End of the export";
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,8 +30,29 @@ impl AccessFile {
         AccessFile::read(&dir.join(ACCESS_FILE))
     }
 
-    pub fn read(path: &Path) -> Result<AccessFile, SetupError> {
+    fn read(path: &Path) -> Result<AccessFile, SetupError> {
         AccessFile::parse(&File::read(path)?)
+    }
+
+    /// Reads an `access.toml` or an [export](Self::to_export), unless it is what a failed export leaves.
+    pub fn read_for_import(path: &Path) -> Result<AccessFile, SetupError> {
+        let file = File::read(path)?;
+        let has_line = |wanted| file.text.lines().any(|line| line.trim() == wanted);
+        if has_line(EXPORT_BEGINS) && !has_line(EXPORT_ENDS) {
+            return Err(file.error("this export has been cut short. Export the users again"));
+        }
+        let access = AccessFile::parse(&file)?;
+        if access.users.is_empty() && access.revoked.is_empty() && !has_line("[users]") {
+            return Err(
+                file.error("it has no list of users. An export that fails leaves such a file")
+            );
+        }
+        Ok(access)
+    }
+
+    /// Between two comments, so that a copy which has been cut short can be told.
+    pub fn to_export(&self) -> String {
+        format!("{EXPORT_BEGINS}\n{}{EXPORT_ENDS}\n", self.to_text())
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), SetupError> {
@@ -69,26 +94,37 @@ pub fn on_denial(witness: Witness) {
     _ = ON_DENIAL.set(witness);
 }
 
+/// How one node tells another which credential a caller has shown: the user's name in hexadecimal, so that a header
+/// can hold any, and for a token a dot and its id.
+pub fn credential(user: &[u8], token: Option<TokenHash>) -> String {
+    let name: String = user.iter().map(|byte| format!("{byte:02x}")).collect();
+    match token {
+        Some(token) => format!("{name}.{}", token.id()),
+        None => name,
+    }
+}
+
 /// What one credential allows, until a change of its user revokes it.
 #[derive(Debug)]
 pub struct Pass {
     /// Empty for a node.
     pub user: String,
+    /// See [`credential`]. Empty for a node.
+    pub credential: String,
     pub(crate) role: Role,
     prefixes: Vec<String>,
     revoked: AtomicBool,
 }
 
 impl Pass {
-    pub(crate) fn new(user: &str, role: Role, prefixes: Vec<String>) -> Arc<Pass> {
-        Arc::new(Pass { user: user.into(), role, prefixes, revoked: AtomicBool::new(false) })
-    }
-
-    /// For a call that another node has authorised. It allows less than that node's own.
-    pub fn of_any_writer() -> Arc<Pass> {
-        static ANY: LazyLock<Arc<Pass>> =
-            LazyLock::new(|| Pass::new("", Role::Write, vec![String::new()]));
-        ANY.clone()
+    pub(crate) fn new(
+        user: &str,
+        token: Option<TokenHash>,
+        role: Role,
+        prefixes: Vec<String>,
+    ) -> Arc<Pass> {
+        let credential = credential(user.as_bytes(), token);
+        Arc::new(Pass { user: user.into(), credential, role, prefixes, revoked: false.into() })
     }
 
     /// For what a caller has asked to do.
@@ -102,6 +138,13 @@ impl Pass {
         }
         ON_DENIAL.get().inspect(|witness| witness(self, role, partition));
         Err(Error::Denied)
+    }
+
+    /// For a write that a caller has made up. Nodes trust a group's state, so no mere writer may make up that.
+    #[inline]
+    pub fn check_write(&self, partition: &[u8]) -> Result<(), Error> {
+        let is_of_a_group = partition.starts_with(GROUPS_PREFIX.as_bytes());
+        self.check(if is_of_a_group { Role::Admin } else { Role::Write }, partition)
     }
 
     /// For choosing what to show a caller, whose call has been let in.
@@ -151,14 +194,32 @@ mod tests {
 
     #[test]
     fn a_pass_covers_its_prefixes_up_to_its_role() {
-        let pass = Pass::new("ann", Role::Read, vec!["a/".into(), "b".into()]);
+        let pass = Pass::new("ann", None, Role::Read, vec!["a/".into(), "b".into()]);
         assert_eq!(pass.check(Role::Read, b"a/1").and(pass.check(Role::Read, b"b")), Ok(()));
         assert_eq!(pass.check(Role::Read, b"a"), Err(Error::Denied));
         assert_eq!(pass.check(Role::Write, b"a/1"), Err(Error::Denied));
         assert_eq!(
-            Pass::new("ann", Role::Write, vec![]).check(Role::Read, b""),
+            Pass::new("ann", None, Role::Write, vec![]).check(Role::Read, b""),
             Err(Error::Denied)
         );
+    }
+
+    #[test]
+    fn an_export_is_imported_only_if_it_is_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let import = |text: &str| {
+            std::fs::write(dir.path().join("export"), text).unwrap();
+            AccessFile::read_for_import(&dir.path().join("export")).map(|it| it.users.len())
+        };
+        let users = ["ann", "bob"].map(|name| (name.into(), User::new(Role::Read, Vec::new())));
+        let file = AccessFile { revoked: ["eve".into()].into(), users: users.into() };
+        let text = file.to_export();
+        assert_eq!([import(&text), import(&text.replace('\n', "\r\n"))], [Ok(2), Ok(2)]);
+        for length in 0..text.len() - 1 {
+            assert!(import(&text[..length]).is_err(), "{}", &text[..length]);
+        }
+        let empty = AccessFile::default();
+        assert_eq!([import(&empty.to_export()), import(&empty.to_text())], [Ok(0), Ok(0)]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{fmt, io};
 
-use flotilla_types::HistoryName;
+use flotilla_types::{HistoryName, NodeId};
 use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
 use rustls::ClientConfig;
@@ -26,6 +26,8 @@ use crate::files::{File, SetupError};
 use crate::{Stream, Tls, Token, names, source, tls};
 
 const NAME_HEADER: HeaderName = HeaderName::from_static("flotilla-name");
+/// In it a node gives its own id, when it calls another on behalf of its callers.
+pub const FROM_NODE: &str = "flotilla-from-node";
 
 /// By default it speaks plaintext and proves nothing. A token only ever travels under TLS.
 #[derive(Clone, Default)]
@@ -34,6 +36,7 @@ pub struct Dialer {
     tls: Option<Arc<RwLock<Arc<ClientConfig>>>>,
     authorization: Option<HeaderValue>,
     name: Option<HistoryName>,
+    node: Option<NodeId>,
     source: Option<IpAddr>,
     received: Option<Arc<AtomicU64>>,
     shortcut: Option<(Arc<str>, SocketAddr)>,
@@ -72,6 +75,11 @@ impl Dialer {
     /// Makes every gRPC call on its connections carry `name`, from the address `NAME@HOST:PORT`.
     pub fn naming(self, name: Option<HistoryName>) -> Dialer {
         Dialer { name, ..self }
+    }
+
+    /// Makes every gRPC call on its connections say that it comes from `node`.
+    pub fn as_node(self, node: NodeId) -> Dialer {
+        Dialer { node: Some(node), ..self }
     }
 
     pub fn is_secure(&self) -> bool {
@@ -121,7 +129,9 @@ impl Dialer {
     /// What every gRPC call must carry, for a caller that speaks HTTP/2 itself.
     pub fn headers(&self) -> HeaderMap {
         let token = self.authorization.clone().map(|token| (header::AUTHORIZATION, token));
-        token.into_iter().chain(self.name_header().map(|name| (NAME_HEADER, name))).collect()
+        let name = self.name_header().map(|name| (NAME_HEADER, name));
+        let node = self.node.map(|node| (HeaderName::from_static(FROM_NODE), node.0.into()));
+        [token, name, node].into_iter().flatten().collect()
     }
 
     fn name_header(&self) -> Option<HeaderValue> {
@@ -134,6 +144,7 @@ impl Dialer {
             is_secured: self.tls.is_some(),
             authorization: self.authorization.clone(),
             name: self.name_header(),
+            node: self.node.map(|node| node.0.into()),
         }
     }
 
@@ -270,6 +281,7 @@ pub struct Channel {
     is_secured: bool,
     authorization: Option<HeaderValue>,
     name: Option<HeaderValue>,
+    node: Option<HeaderValue>,
 }
 
 impl Channel {
@@ -295,6 +307,9 @@ impl Service<Request<Body>> for Channel {
         }
         if let Some(name) = &self.name {
             request.headers_mut().entry(NAME_HEADER).or_insert_with(|| name.clone());
+        }
+        if let Some(node) = &self.node {
+            request.headers_mut().insert(FROM_NODE, node.clone());
         }
         self.inner.call(request)
     }

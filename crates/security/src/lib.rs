@@ -22,9 +22,9 @@ mod stream;
 mod tls;
 mod token;
 
-pub use access::{AccessFile, Pass, on_denial};
+pub use access::{AccessFile, Pass, credential, on_denial};
 pub use authority::Authority;
-pub use dialer::{Channel, Dialer, Liveness, root_cause};
+pub use dialer::{Channel, Dialer, FROM_NODE, Liveness, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use flotilla_types::{Role, User};
 pub use policy::Need;

@@ -4,16 +4,20 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use flotilla_types::{Share, TokenHash, User, Users};
+use flotilla_types::{Error, Share, TokenHash, User, Users};
 use subtle::ConstantTimeEq;
 
-use crate::{AccessFile, Pass};
+use crate::{AccessFile, Pass, credential};
 
 #[derive(Default)]
 pub(crate) struct Passes {
     by_token: HashMap<ConstantTime, Arc<Pass>>,
     /// Every user has one, for a certificate with its name.
     by_name: HashMap<String, (Arc<Pass>, Share)>,
+    /// Both kinds, by [`Pass::credential`].
+    by_credential: HashMap<String, Arc<Pass>>,
+    /// The credentials that the certificates of revoked users would have.
+    revoked: HashSet<String>,
 }
 
 struct ConstantTime(TokenHash);
@@ -41,6 +45,14 @@ impl Passes {
         self.by_name.get(name).map(|(pass, _)| pass)
     }
 
+    /// Only a revoked name is refused for good. Any other credential may be one that this node has yet to hear of.
+    pub fn of_credential(&self, credential: &str) -> Result<&Arc<Pass>, Error> {
+        self.by_credential.get(credential).ok_or_else(|| {
+            let name = credential.split_once('.').map_or(credential, |(name, _)| name);
+            if self.revoked.contains(name) { Error::Unauthenticated } else { Error::NoQuorum }
+        })
+    }
+
     pub fn share_of(&self, name: &str) -> Share {
         self.by_name.get(name).map_or_else(Share::default, |&(_, share)| share)
     }
@@ -53,17 +65,22 @@ impl Passes {
         let mut next = Passes::default();
         for (name, user) in of_cluster.chain(of_file).filter(|it| !file.revoked.contains(it.0)) {
             let User { role, prefixes, token_sha256, .. } = user;
-            let keep_or_make = |old: Option<&Arc<Pass>>| {
+            let keep_or_make = |old: Option<&Arc<Pass>>, token| {
                 let same =
                     old.filter(|it| (&it.user, &it.role, it.prefixes()) == (name, role, prefixes));
-                same.cloned().unwrap_or_else(|| Pass::new(name, *role, prefixes.clone()))
+                same.cloned().unwrap_or_else(|| Pass::new(name, token, *role, prefixes.clone()))
             };
-            next.by_name.insert(name.clone(), (keep_or_make(self.of_name(name)), user.share()));
+            next.by_name
+                .insert(name.clone(), (keep_or_make(self.of_name(name), None), user.share()));
             for &hash in token_sha256 {
                 let entry = next.by_token.entry(ConstantTime(hash));
-                entry.or_insert_with(|| keep_or_make(self.of_token(hash)));
+                entry.or_insert_with(|| keep_or_make(self.of_token(hash), Some(hash)));
             }
         }
+        next.by_credential = next.all().map(|it| (it.credential.clone(), it.clone())).collect();
+        let revoked = cluster.by_name.iter().filter(|it| it.1.is_none()).map(|it| it.0);
+        next.revoked =
+            revoked.chain(&file.revoked).map(|name| credential(name.as_bytes(), None)).collect();
         next
     }
 

@@ -60,7 +60,7 @@ impl Security {
             dialer: Dialer::new(client),
             acceptors: RwLock::new(acceptors),
             passes: RwLock::default(),
-            node_pass: Pass::new("", Role::Node, vec![String::new()]),
+            node_pass: Pass::new("", None, Role::Node, vec![String::new()]),
             tls_files: Mutex::new(files),
             access_file: Mutex::default(),
             users: Mutex::default(),
@@ -192,8 +192,16 @@ impl Security {
         self.passes.read().share_of(user)
     }
 
+    /// The pass under which a call runs that another node has passed on. That node's users may be out of date.
+    pub fn admit_forwarded(&self, credential: &str) -> Result<Arc<Pass>, Error> {
+        if self.are_users_suspended.load(SeqCst) {
+            return Err(Error::NoQuorum);
+        }
+        self.passes.read().of_credential(credential).cloned()
+    }
+
     /// The pass of a user's certificate, which every user has.
-    pub fn pass_of(&self, user: &str) -> Option<Arc<Pass>> {
+    fn pass_of(&self, user: &str) -> Option<Arc<Pass>> {
         self.passes.read().of_name(user).cloned()
     }
 }

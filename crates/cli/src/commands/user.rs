@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, Write};
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, bail};
 use comfy_table::{Table, presets};
@@ -142,25 +142,48 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::List(client) => list(&client).await,
         Command::Export(client) => {
             let mut file = AccessFile::default();
-            for (name, user) in understood(&client.admin().list_users().await?.users)? {
+            for (name, user) in understood(&client.admin().latest_users().await?.users)? {
                 match user {
                     Some(user) => _ = file.users.insert(name, user),
                     None => _ = file.revoked.insert(name),
                 }
             }
-            let (mut out, text) = (std::io::stdout(), file.to_text());
+            let (mut out, text) = (std::io::stdout(), file.to_export());
             let text = if out.is_terminal() { in_ascii(&text) } else { text };
-            Ok(out.write_all(text.as_bytes())?)
+            Ok(out.write_all(text.as_bytes()).and_then(|()| out.flush())?)
         }
-        Command::Import { file, client } => {
-            let AccessFile { revoked, users } = AccessFile::read(&file)?;
-            let revoked = revoked.iter().map(|name| (Action::Revoke, v1::User::of(name, None)));
-            let added = users.iter().map(|(name, it)| (Action::Add, v1::User::of(name, Some(it))));
-            let value = change(&client, revoked.chain(added), true).await?;
-            let text = "the cluster has those users, and access.toml no longer changes them. Its admins stay in the file";
-            client.print_done(&value, text)
-        }
+        Command::Import { file, client } => import(&file, &client).await,
     }
+}
+
+async fn import(file: &Path, client: &ClientOptions) -> anyhow::Result<()> {
+    let AccessFile { revoked, users } = AccessFile::read_for_import(file)?;
+    let revocations = revoked.iter().map(|name| (Action::Revoke, v1::User::of(name, None)));
+    let additions = users.iter().map(|(name, it)| (Action::Add, v1::User::of(name, Some(it))));
+    let mut value = change(client, revocations.chain(additions), true).await?;
+    // Only the node that took the change knows which admins it has left in its file.
+    let kept = client.admin().latest_users().await.map_err(|error| {
+        anyhow!("the users have been imported, but could not be listed afterwards: {error}")
+    })?;
+    let is_admin = |it: &Option<User>| it.as_ref().is_some_and(|it| it.role == Role::Admin);
+    let kept = understood(&kept.users)?.into_iter();
+    let admins = kept.filter(|(name, user)| is_admin(user) && users.contains_key(name));
+    let admins = Vec::from_iter(admins.map(|(name, _)| name));
+    let mut text = format!(
+        "the file's {} users and {} revoked names have been imported. access.toml no longer changes those users, \
+         except for the admins that the nodes' copies already have",
+        users.len(),
+        revoked.len()
+    );
+    if !admins.is_empty() {
+        let names = Vec::from_iter(admins.iter().map(|it| escaped(it.as_bytes())));
+        text += &format!(
+            "\nThe cluster keeps these admins, so only `flotilla user revoke` shuts them out: {}",
+            names.join(", ")
+        );
+    }
+    value["admins_in_cluster"] = json!(admins);
+    client.print_done(&value, text)
 }
 
 /// TOML escapes only ASCII's control characters, and a terminal obeys others too.
@@ -208,6 +231,11 @@ fn understood(users: &[v1::User]) -> anyhow::Result<Vec<(String, Option<User>)>>
 
 async fn list(client: &ClientOptions) -> anyhow::Result<()> {
     let reply = client.admin().list_users().await?;
+    if !reply.nodes_behind.is_empty() {
+        say!(
+            "warning: the node that answered could not ask all the others, so this list may be out of date"
+        );
+    }
     let (mut table, mut rows) = (Table::new(), Vec::new());
     let heads = ["USER", "KEPT IN", "ROLE", "PREFIXES", "WEIGHT", "MAX RATE", "TOKENS"];
     table.load_style(presets::NOTHING).set_header(heads);

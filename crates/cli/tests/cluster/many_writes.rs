@@ -119,3 +119,26 @@ async fn more_writes_and_bytes_than_a_client_may_have_pending_wait_their_turn() 
         assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), count);
     }
 }
+
+#[tokio::test]
+async fn writes_that_wait_for_a_leader_stay_within_the_nodes_memory() {
+    let mut cluster = crate::harness::Cluster::with_config("memory = '256 MiB'").await;
+    cluster.kill([1, 2]);
+    let calls = (0..1000).map(|room| call(room, batch(room, &[], &[count("n")])));
+    let request = &v1::WriteManyRequest { calls: calls.collect() };
+    let connect = |_| StoreClient::connect(format!("http://{}", cluster.addr(0)));
+    let stubs = futures::future::try_join_all((0..16).map(connect)).await.unwrap();
+    let calls = stubs.iter().cycle().take(160).map(async |stub| {
+        let mut request = tonic::Request::new(request.clone());
+        request.set_timeout(std::time::Duration::from_secs(4));
+        stub.clone()
+            .write_many(request)
+            .await
+            .err()
+            .and_then(|it| flotilla_proto::error_from_status(&it))
+    });
+    let refusals = futures::future::join_all(calls).await;
+    let peak = cluster.peak_memory_bytes(0) >> 20;
+    assert!(peak < 256, "it took {peak} MiB");
+    assert!(refusals.iter().any(|it| matches!(it, Some(Error::Overloaded(_)))), "{refusals:?}");
+}

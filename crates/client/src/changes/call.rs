@@ -14,7 +14,6 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::metadata::AsciiMetadataValue;
 use tonic::{Response, Status};
 
 use super::{NO_LEADER, TICK};
@@ -34,7 +33,7 @@ pub(super) struct Call {
 impl Call {
     pub fn open(
         client: &Client,
-        user: Option<&AsciiMetadataValue>,
+        user: Option<&metadata::OnBehalf>,
         node: NodeId,
         path: &'static str,
         requests: impl Stream<Item: Message + 'static> + Send + 'static,
@@ -45,7 +44,7 @@ impl Call {
         let endpoint = routes.addr(node).and_then(|addr| options.endpoint(addr).ok());
         let mut request = client.known.history.at(node, routes).request(requests);
         if let Some(user) = user {
-            request.metadata_mut().insert(metadata::RELAYED_FOR, user.clone());
+            user.mark(request.metadata_mut());
         }
         let call = async move {
             let unreachable = || Status::unavailable("");

@@ -13,12 +13,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_proto::metadata::OnBehalf;
 use flotilla_proto::v1::{ChangesReply, ChangesRequest, FeedCursor, GroupFeed};
 use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId, Slice};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::metadata::AsciiMetadataValue;
 
 use self::call::Call;
 use self::leaders::Leaders;
@@ -92,7 +92,7 @@ struct Feed {
     /// When a node first refused the client's name, since the feed last caught up or reported that.
     name_refused_at: Option<Instant>,
     /// On a node that forwards: whom the leaders are to charge.
-    user: Option<AsciiMetadataValue>,
+    user: Option<OnBehalf>,
     /// On a node that serves a group's member, with that member's shards.
     group: Option<(GroupFeed, Vec<ShardId>)>,
 }
@@ -145,7 +145,7 @@ impl Changes {
     /// For a node that forwards. It asks only leaders, and passes on nothing that has waited here for long.
     /// It fails if a leader may be out of its reach, so that the consumer tries another node.
     #[doc(hidden)]
-    pub fn for_forwarding(mut self, user: AsciiMetadataValue) -> Changes {
+    pub fn for_forwarding(mut self, user: OnBehalf) -> Changes {
         self.feed.user = Some(user);
         Changes {
             source: Source::Leaders(Leaders::new(&self.feed, true).into()),

@@ -1,6 +1,7 @@
 //! The public administration service.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_proto::{status_from_error, v1};
 use flotilla_security::{Pass, Role};
@@ -15,6 +16,8 @@ use crate::{Control, LocalNode, controller, hold, max_ages, racks, rebalance, su
 
 /// Enough to remove every rule, and set as many others.
 const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
+/// Each makes a TLS handshake with every node of the directory, even if its caller hangs up at once.
+const RULE_CHANGE_COST: Duration = Duration::from_millis(25);
 
 #[tonic::async_trait]
 impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
@@ -117,6 +120,9 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
             prefixes.try_for_each(|it| pass.check(Role::Write, it)).map_err(status_from_error)?;
         }
         check_size(request.get_ref())?;
+        if pass.is_some_and(|pass| !pass.covers_data(Role::Admin)) {
+            self.0.rules_limiter.acquire(RULE_CHANGE_COST).await;
+        }
         let map_version = if let Some(history) = self.0.local.max_age_history().await {
             let user = pass.filter(|pass| !pass.covers_data(Role::Admin));
             let limit = match user {

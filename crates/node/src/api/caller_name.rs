@@ -29,7 +29,7 @@ impl CallerName {
     ) -> Result<CallerName, Error> {
         let name = metadata::name_in(headers.as_ref())?;
         map.lineage().check_known(name)?;
-        if pass.is_some_and(Pass::is_of_a_node) {
+        if pass.is_some_and(|it| it.is_of_a_node() || headers.contains_key(metadata::RELAYED_FOR)) {
             map.lineage().check_node(name)?;
         }
         Ok(CallerName(map.lineage().may_refuse(name).then(|| (name, map.clone()))))

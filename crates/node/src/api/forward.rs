@@ -22,12 +22,11 @@ use flotilla_types::{ClusterId, Epoch, Error, HistoryName, Moment, NodeId, Shard
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use tonic::metadata::{AsciiMetadataValue, MetadataValue};
+use tonic::metadata::MetadataValue;
 
 use super::upstream::Upstream;
 use super::{Context, Front};
 use crate::os::clock;
-use crate::server::auth::RELAYED_FOR;
 use crate::server::limits::buffers::FREE_BYTES;
 use crate::server::limits::refusals::refuse;
 
@@ -56,7 +55,7 @@ pub struct Headers {
     name: Option<HistoryName>,
     epoch: Epoch,
     deadline: Moment,
-    user: AsciiMetadataValue,
+    user: metadata::OnBehalf,
     may_forward: bool,
 }
 
@@ -68,7 +67,7 @@ impl Headers {
             request.metadata_mut().insert(metadata::NO_FORWARD, MetadataValue::from_static("1"));
         }
         request.metadata_mut().insert(metadata::EPOCH, self.epoch.0.into());
-        request.metadata_mut().insert(RELAYED_FOR, self.user.clone());
+        self.user.mark(request.metadata_mut());
         request.set_timeout(clock::until(self.deadline).min(Duration::from_secs(3600)));
         request
     }
@@ -139,7 +138,7 @@ impl Front {
                 via.next_stops.lock().insert(shard, search.node);
             }
             match pause {
-                Some(pause) if pause >= clock::until(context.deadline) => {
+                Some(pause) if pause >= clock::until(context.deadline) || self.is_removed() => {
                     return Err(search.verdict(error));
                 }
                 Some(Duration::ZERO) => {}
@@ -372,7 +371,15 @@ impl Forwarder {
         let (address, now) = (&map.node(node)?.addr, Instant::now());
         let mut upstreams = self.upstreams.lock();
         let (upstream, used) = upstreams.entry(self.key(node, context)).or_insert_with(|| {
-            (Upstream::dial(self.dialer.clone(), address, self.window_bytes).into(), now)
+            (
+                Upstream::dial(
+                    self.dialer.clone().as_node(context.node),
+                    address,
+                    self.window_bytes,
+                )
+                .into(),
+                now,
+            )
         });
         *used = now;
         Some(upstream.clone())

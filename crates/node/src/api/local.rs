@@ -233,7 +233,11 @@ impl LocalNode for Local {
         wanted: v1::AuditRequest,
         most_bytes: usize,
     ) -> std::io::Result<(Vec<String>, bool)> {
-        tokio::task::spawn_blocking(move || crate::audit::read(&wanted, most_bytes)).await?
+        // While the disk hangs, each read would keep one of the few threads, even once its caller has gone.
+        static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let turn = ONE_AT_A_TIME.lock().await;
+        let read = move || (crate::audit::read(&wanted, most_bytes), turn).0;
+        tokio::task::spawn_blocking(read).await?
     }
 
     fn slow_requests(&self, user: Option<&str>) -> Vec<v1::SlowRequest> {

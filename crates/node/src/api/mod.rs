@@ -5,6 +5,7 @@
 
 mod caller_name;
 pub mod forward;
+mod forwarders;
 pub mod grpc;
 pub mod http;
 pub mod local;
@@ -24,10 +25,11 @@ use flotilla_security::{Dialer, Pass};
 use flotilla_types::{Error, Moment, NodeId};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
-use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use tonic::metadata::MetadataMap;
 
 pub use self::caller_name::CallerName;
 use self::forward::{Forwarder, Sharing};
+pub use self::forwarders::Shown;
 pub use self::grpc::services;
 use self::local::Local;
 use crate::driver::HostHandle;
@@ -35,6 +37,7 @@ use crate::os::clock;
 use crate::server::auth::RELAYED_FOR;
 use crate::server::limits::buffers::Buffers;
 use crate::server::limits::connections::{ConnectionBudget, RELAY_WINDOW_BYTES};
+use crate::server::limits::errands::Errands;
 use crate::subscribe::forwarding::OwnClient;
 use crate::subscribe::pauses::Pauses;
 use crate::subscribe::relay::Relays;
@@ -59,12 +62,15 @@ pub struct Front {
     pub subscriber: Forwarder,
     pub own_client: OwnClient,
     pub pauses: Pauses,
+    pub errands: Errands,
     pub connections: Arc<ConnectionBudget>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
     pub closing: CancellationToken,
     /// Connections that have carried data end at this, since their calls were judged under an earlier name.
     pub renamed: Notify,
+    /// A forwarded call has named a user or a node that this one does not know.
+    map_may_be_old: Notify,
 }
 
 /// What a call's connection and headers say.
@@ -75,25 +81,28 @@ pub struct Context {
     pub deadline: Moment,
     pub may_forward: bool,
     pub name: CallerName,
+    /// This node.
+    pub node: NodeId,
+    /// The secured node that has made it, if it says.
+    pub sender: Option<NodeId>,
     /// Another node has passed it on.
     pub is_relayed: bool,
     /// Of a forwarded write, as the first node saw it.
     pub fingerprint: Option<u32>,
     /// The node that was last asked while the call was a row, and why that leads elsewhere.
     pub earlier: Option<(NodeId, Error)>,
-    /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
+    /// Its caller's, or that of the user for whom another node makes it. That one's rights bound the call, and its
+    /// memory pays for it. `None` on a node that is not secured. On one that is, no call gets here without a pass.
     pub pass: Option<Arc<Pass>>,
-    /// Whose memory the call takes: its caller's, or that of the user for whom another node makes it.
-    pub payer: Option<Arc<Pass>>,
     /// The other end of its connection.
     pub from: Option<IpAddr>,
 }
 
 impl Context {
     /// How a call that is passed on names its user.
-    pub fn user(&self) -> AsciiMetadataValue {
-        let user = self.payer.as_ref().and_then(|pass| pass.user.parse().ok());
-        user.unwrap_or(AsciiMetadataValue::from_static(""))
+    pub fn user(&self) -> metadata::OnBehalf {
+        let pass = self.pass.as_deref();
+        metadata::OnBehalf::of(pass.map_or("", |it| &it.user), pass.map_or("", |it| &it.credential))
     }
 }
 
@@ -103,7 +112,6 @@ pub struct Origin {
     pub account: Arc<Account>,
     pub buffers: Buffers,
     pub pass: Option<Arc<Pass>>,
-    pub payer: Option<Arc<Pass>>,
     pub from: Option<IpAddr>,
 }
 
@@ -124,6 +132,7 @@ impl Front {
         Front {
             own_client: OwnClient::new(dialer.clone()),
             pauses: Pauses::new(clock::moment()),
+            errands: Errands::default(),
             connections,
             host,
             membership: control.newest_membership(),
@@ -137,6 +146,7 @@ impl Front {
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
             renamed: Notify::new(),
+            map_may_be_old: Notify::new(),
         }
     }
 
@@ -197,10 +207,12 @@ impl Front {
     pub fn context_in_any_epoch(
         &self,
         headers: &MetadataMap,
-        Origin { account, buffers, pass, payer, from }: Origin,
+        Origin { account, buffers, pass, from }: Origin,
     ) -> Result<(Context, Membership), Error> {
         let membership = self.membership()?;
         let name = CallerName::of(headers, pass.as_deref(), &membership.map)?;
+        let sender = pass.as_ref().and_then(|_| forwarders::sender_in(headers));
+        self.check_sender(sender, &membership.map)?;
         metadata::check_pin(headers, membership.map.cluster())?;
         let context = Context {
             account,
@@ -209,10 +221,11 @@ impl Front {
             earlier: None,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
             name,
+            node: membership.node,
+            sender,
             is_relayed: headers.contains_key(RELAYED_FOR),
             fingerprint: headers.get(FINGERPRINT).and_then(|it| it.to_str().ok()?.parse().ok()),
             pass,
-            payer,
             from,
         };
         Ok((context, membership))

@@ -69,7 +69,8 @@ impl Call {
             PlainCall::Write(tag, write) => (tag, write),
             PlainCall::Other(call) => return Call::check(call, pass, tokens),
         };
-        allow(pass, Role::Write, write.partition).map_err(|error| (tag, error))?;
+        pass.map_or(Ok(()), |pass| pass.check_write(write.partition))
+            .map_err(|error| (tag, error))?;
         let shard = tokens.shard_at(Token::of(write.partition));
         Ok(Call { tag, shard, operation: Operation::Write(Command::plain(write)) })
     }
@@ -101,26 +102,23 @@ impl Call {
 pub fn confine(pass: Option<&Pass>, mut request: Request) -> Result<Request, Error> {
     match (pass, &mut request) {
         (Some(pass), Request::Read(Query::ListPartitions { prefixes, .. })) => {
-            *prefixes = common_prefixes(prefixes, pass.prefixes());
-            // Its role, and whether it has been revoked, are the same for all of them.
-            pass.check(Role::Read, prefixes.first().ok_or(Error::Denied)?)?;
+            let own = common_prefixes(prefixes, pass.prefixes());
+            // Its role, and whether it has been revoked, are the same for all of them. With none, this denies the
+            // call, and tells the audit log what was asked for.
+            pass.check(Role::Read, own.first().or(prefixes.first()).map_or(&[], |it| it))?;
+            *prefixes = Some(own).filter(|it| !it.is_empty()).ok_or(Error::Denied)?;
         }
-        (_, request) => authorise(pass, request)?,
+        (Some(pass), request) => authorise(pass, request)?,
+        (None, _) => {}
     }
     Ok(request)
 }
 
-fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
-    let role = match request {
+fn authorise(pass: &Pass, request: &Request) -> Result<(), Error> {
+    match request {
         // It chooses positions, and moves the numbers of a shard that others share.
-        Request::Write(write) if write.restores() => Role::Admin,
-        Request::Write(_) => Role::Write,
-        Request::Read(_) => Role::Read,
-    };
-    allow(pass, role, request.partition())
-}
-
-#[inline]
-fn allow(pass: Option<&Pass>, role: Role, partition: &[u8]) -> Result<(), Error> {
-    pass.map_or(Ok(()), |pass| pass.check(role, partition))
+        Request::Write(write) if write.restores() => pass.check(Role::Admin, &write.partition),
+        Request::Write(write) => pass.check_write(&write.partition),
+        Request::Read(_) => pass.check(Role::Read, request.partition()),
+    }
 }

@@ -35,7 +35,7 @@ impl Front {
         let (cursor, map) = (cursor.unwrap_or_default(), &membership.map);
         let slice = Slice::new(slice as usize, slices.max(1) as usize);
         let slice = slice.ok_or_else(|| Error::Invalid("`slice` must be below `slices`".into()))?;
-        // Before any forwarding, since the leaders then see only this node's certificate.
+        // Before any forwarding, since a leader of an earlier release takes this node's word.
         admit(context.pass.as_deref(), &cursor, &prefix, map)?;
         let shards = (map.shard_count() as usize).div_ceil(slice.count());
         // Each leader may have one reply on its way.

@@ -51,7 +51,7 @@ impl Front {
         context.name.check_all_shards()?;
         self.host.check_running()?;
         let permit =
-            self.connections.acquire(Class::subscription(PAGE_BYTES), context.payer.as_ref());
+            self.connections.acquire(Class::subscription(PAGE_BYTES), context.pass.as_ref());
         Ok(Led {
             front: self.clone(),
             context,
@@ -123,7 +123,7 @@ impl Led {
             Driver::new(self.front.clone(), &self.context, settings)
         });
         let more = Class::subscription(add.shards.len() * Session::SHARD_BYTES);
-        self.front.connections.check(more, self.context.payer.as_ref()).map_err(refuse)?;
+        self.front.connections.check(more, self.context.pass.as_ref()).map_err(refuse)?;
         let mut shards = add.shards.into_iter();
         while shards.len() > 0 {
             let count = driver.with_session(|session| {

@@ -338,7 +338,8 @@ impl<'a, N: Node> Member<'a, N> {
         }
         // No earlier owner can save them any more.
         let positions =
-            try_join_all(slices.iter().map(|&slice| self.store.positions(slice))).await?;
+            try_join_all(slices.iter().map(|&slice| self.store.positions(slice, &self.definition)))
+                .await?;
         let claimed = positions.into_iter().map(|positions| Slice { positions, is_saved: true });
         self.slices.extend(slices.into_iter().zip(claimed));
         self.open_feed();

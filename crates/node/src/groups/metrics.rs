@@ -3,11 +3,11 @@
 //! A group whose workers have all died is served by no node, and its lag matters most. So the nodes that hold the
 //! list of groups read them all, for as long as there are any.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_client::Client;
-use flotilla_proto::v1::Group;
 use flotilla_types::feed::GROUPS_PREFIX;
 use flotilla_types::{Error, FormatVersion};
 use parking_lot::Mutex;
@@ -21,6 +21,15 @@ const WITH_GROUPS: Duration = Duration::from_secs(5);
 const WITH_NONE: Duration = Duration::from_secs(120);
 /// However many members join.
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Any beyond these, in order of name, are left out.
+const MOST_GROUPS: usize = 50_000;
+
+struct Group {
+    name: String,
+    lag_ms: u64,
+    members: usize,
+}
 
 #[derive(Default)]
 pub struct GroupMetrics {
@@ -42,7 +51,7 @@ impl GroupMetrics {
     }
 
     pub fn members(&self) -> Vec<(String, u64)> {
-        self.each(|group, _| group.members.len() as u64)
+        self.each(|group, _| group.members as u64)
     }
 
     fn each(&self, value: impl Fn(&Group, Duration) -> u64) -> Vec<(String, u64)> {
@@ -76,5 +85,11 @@ async fn read(front: &Front, kept: &mut Option<Arc<Client>>) -> Result<Vec<Group
         return Ok(Vec::new());
     }
     let client = kept.insert(front.own_client.get(&membership).await?);
-    store::list(client, |_| true).await
+    let mut groups = Vec::new();
+    let take = |it: flotilla_proto::v1::Group| {
+        groups.push(Group { name: it.name, lag_ms: it.lag_ms, members: it.members.len() });
+        if groups.len() < MOST_GROUPS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    };
+    _ = store::list(client, |_| true, take).await?;
+    Ok(groups)
 }

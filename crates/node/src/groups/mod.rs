@@ -10,6 +10,7 @@ mod roster;
 mod store;
 mod surroundings;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ use tonic::Status;
 use self::store::Store;
 use crate::api::grpc::framing::Messages;
 use crate::api::{Context, Front};
+use crate::server::limits::buffers::grow;
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A worker that keeps to the protocol has at most a confirmation and a batch waiting, and then the call's end.
@@ -77,7 +79,14 @@ impl Caller {
         let may_see = |partition: &[u8]| {
             self.context.pass.as_ref().is_none_or(|it| it.allows(Role::Read, partition))
         };
-        Ok(v1::ListGroupsReply { groups: store::list(&self.client().await?, may_see).await? })
+        let (mut groups, mut permit) = (Vec::new(), self.context.buffers.permit());
+        let take = |group: v1::Group| {
+            let room = grow(&mut permit, bytes_of(&group));
+            groups.push(group);
+            room.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        };
+        let refusal = store::list(&self.client().await?, may_see, take).await?.break_value();
+        refusal.map_or(Ok(v1::ListGroupsReply { groups }), Err)
     }
 
     pub async fn reset(self, request: v1::ResetGroupRequest) -> Result<v1::ResetGroupReply, Error> {
@@ -92,7 +101,7 @@ impl Caller {
         self,
         request: v1::DeleteGroupRequest,
     ) -> Result<v1::DeleteGroupReply, Error> {
-        let existed = self.store(&request.group).await?.delete(request.change_id).await?;
+        let existed = self.store(&request.group).await?.delete(request.change_id, &self).await?;
         self.front.metrics.groups.look_again();
         Ok(v1::DeleteGroupReply { existed })
     }
@@ -111,6 +120,12 @@ impl Caller {
     async fn client(&self) -> Result<Arc<Client>, Error> {
         self.front.own_client.get(&self.membership).await
     }
+}
+
+/// In a listing, and again in its encoded reply.
+fn bytes_of(group: &v1::Group) -> usize {
+    let members = group.members.iter().map(|it| size_of_val(it) + size_of_val(&it.slices[..]));
+    size_of_val(group) + members.sum::<usize>() + 2 * prost::Message::encoded_len(group)
 }
 
 /// So that it needs no escaping in a metric's label, or on a terminal.

@@ -10,8 +10,12 @@
 //!
 //! The partition `flotilla/group/` has an empty key for each group's name, so that a listing visits no other shard.
 //! These are all keys, since a rule for maximum ages could trim a log.
+//!
+//! Admins can write these keys, as can anybody on a cluster that is not secured, and any member before release 0.5. So
+//! no more is read than a group can have, and a group with more counts as damaged.
 
 use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +48,10 @@ pub const LEASE: Duration = Duration::from_secs(4);
 /// So that one page has the whole roster, from one moment.
 const MOST_MEMBERS: usize = 512;
 const MOST_SLICES: u32 = 256;
+/// Each of these is well above what any group stores: in one key of its roster, under one prefix, and for one shard.
+const MOST_ENTRY_BYTES: usize = 4 << 10;
+const MOST_SCANNED_BYTES: usize = 512 << 10;
+const MOST_POSITION_BYTES: usize = 16 << 10;
 const GROUPS_READ_AT_ONCE: usize = 16;
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -71,6 +79,12 @@ pub fn caught_up(slice: u32, date: WallTime) -> Mutation {
     Mutation::Put { key: format!("{CAUGHT_UP}{slice}").into(), value: date.0.to_string().into() }
 }
 
+/// For one prefix of a group's keys.
+pub fn are_too_many(items: &[Item]) -> bool {
+    let bytes: usize = items.iter().map(|it| it.key.len() + it.value.len()).sum();
+    items.len() > MOST_MEMBERS + 1 || bytes > MOST_SCANNED_BYTES
+}
+
 impl Roster {
     /// With [`Roster::turn`], a write takes effect only if nobody has joined or claimed since this was read.
     pub fn unchanged(&self) -> Guard {
@@ -94,13 +108,21 @@ impl<P: surroundings::Partitions> Store<P> {
 
     /// `None` if there is no such group.
     pub async fn roster(&self) -> Result<Option<Roster>, Error> {
-        let mut items = self.client.scan(self.partition(), ROSTER).await?.into_iter();
-        let Some(first) = items.next().filter(|it| it.key == DEFINITION) else { return Ok(None) };
-        let definition: GroupDefinition = self.decode(&first)?;
-        if !(1..=MOST_SLICES).contains(&definition.slices) {
+        self.roster_in(&self.scan(ROSTER).await?)
+    }
+
+    async fn scan(&self, prefix: &'static str) -> Result<Vec<Item>, Error> {
+        self.client.scan(self.partition(), prefix).await
+    }
+
+    fn roster_in(&self, items: &[Item]) -> Result<Option<Roster>, Error> {
+        let Some(first) = items.first().filter(|it| it.key == DEFINITION) else { return Ok(None) };
+        let definition: GroupDefinition = self.decode(first, MOST_ENTRY_BYTES)?;
+        if !(1..=MOST_SLICES).contains(&definition.slices) || are_too_many(items) {
             return Err(self.damaged());
         }
-        let members = items.map(|it| Ok((it.key.clone(), self.decode(&it)?)));
+        let members =
+            items[1..].iter().map(|it| Ok((it.key.clone(), self.decode(it, MOST_ENTRY_BYTES)?)));
         let members = members.collect::<Result<_, Error>>()?;
         Ok(Some(Roster { definition, version: first.version, members }))
     }
@@ -126,13 +148,20 @@ impl<P: surroundings::Partitions> Store<P> {
     }
 
     /// A cursor of the cluster that this one was restored from counts as none.
-    pub async fn positions(&self, slice: u32) -> Result<Positions, Error> {
+    pub async fn positions(
+        &self,
+        slice: u32,
+        definition: &GroupDefinition,
+    ) -> Result<Positions, Error> {
         let item = self.client.get(self.partition(), format!("{CURSORS}{slice}").into()).await?;
-        let cursor: FeedCursor = item.map(|it| self.decode(&it)).transpose()?.unwrap_or_default();
-        let is_ours = cursor.cluster_id == self.client.cluster().0;
-        // Each would otherwise keep the whole reply that it came in.
-        let own = |(shard, position): (u32, Bytes)| (shard, Bytes::copy_from_slice(&position));
-        Ok(cursor.shards.into_iter().filter(|_| is_ours).map(own).collect())
+        let cursor = item.map(|it| self.decode::<FeedCursor>(&it, usize::MAX)).transpose()?;
+        let cursor = cursor.filter(|it| it.cluster_id == self.client.cluster().0);
+        let positions = cursor.map(|it| it.shards).unwrap_or_default();
+        let most = self.client.shard_count().div_ceil(definition.slices) as usize;
+        if positions.len() > most || positions.values().any(|it| it.len() > MOST_POSITION_BYTES) {
+            return Err(self.damaged());
+        }
+        Ok(positions)
     }
 
     pub fn save(&self, slice: u32, shards: Positions) -> Mutation {
@@ -141,8 +170,10 @@ impl<P: surroundings::Partitions> Store<P> {
         Mutation::Put { key: format!("{CURSORS}{slice}").into(), value: cursor.to_bytes().into() }
     }
 
-    fn decode<T: Message + Default>(&self, item: &Item) -> Result<T, Error> {
-        T::decode(item.value.clone()).map_err(|_| self.damaged())
+    /// It copies, since a part of the value would keep the whole reply that it came in.
+    fn decode<T: Message + Default>(&self, item: &Item, most_bytes: usize) -> Result<T, Error> {
+        let value = Some(&item.value[..]).filter(|it| it.len() <= most_bytes);
+        value.and_then(|it| T::decode(it).ok()).ok_or_else(|| self.damaged())
     }
 
     fn damaged(&self) -> Error {
@@ -201,8 +232,8 @@ impl Store {
     }
 
     /// Returns whether it existed. It also removes one whose keys cannot be read.
-    pub async fn delete(&self, id: u64) -> Result<bool, Error> {
-        self.settle(id, self.try_delete(id).await).await
+    pub async fn delete(&self, id: u64, caller: &Caller) -> Result<bool, Error> {
+        self.settle(id, self.try_delete(id, caller).await).await
     }
 
     /// A refusal is stored before it is told, or another attempt could make the change once its reason had gone.
@@ -256,16 +287,24 @@ impl Store {
         Ok(steps.is_empty() || unless_raced(self.write(guards, steps).await)?.is_some())
     }
 
-    async fn try_delete(&self, id: u64) -> Result<bool, Error> {
+    async fn try_delete(&self, id: u64, caller: &Caller) -> Result<bool, Error> {
         let listed = self.client.get(GROUPS_PREFIX, self.name.clone()).await?;
         let existed = loop {
-            let items = self.client.scan_prefix(self.partition(), ROSTER).await?;
+            let items = self.scan(ROSTER).await?;
             match self.made(id).await? {
                 Some(existed) if items.is_empty() => break existed,
                 Some(existed) => return Ok(existed),
                 None => {}
             }
-            if items.iter().any(|it| it.key.starts_with(MEMBERS.as_bytes())) {
+            // A prefix that covers this group's partition may have been meant for another's.
+            let first = items.first().filter(|it| it.key == DEFINITION);
+            if let Some(Ok(GroupDefinition { prefix, .. })) =
+                first.map(|it| self.decode(it, MOST_ENTRY_BYTES))
+            {
+                caller.check(flotilla_security::Role::Read, &prefix)?;
+            }
+            // The members of a damaged group end at their next round.
+            if matches!(self.roster_in(&items), Ok(Some(it)) if !it.members.is_empty()) {
                 let name = &self.name;
                 return Err(Error::Invalid(format!(
                     "the group {name} has members. Stop them first"
@@ -353,7 +392,7 @@ impl Store {
             Err(Error::Invalid(_)) => Roster::default(),
             roster => roster?.unwrap_or_default(),
         };
-        let dates = self.client.scan_prefix(self.partition(), CAUGHT_UP).await?;
+        let dates = self.scan(CAUGHT_UP).await?;
         let dates = dates.iter().filter_map(|it| str::from_utf8(&it.value).ok()?.parse().ok());
         Ok(Some(v1::Group {
             lag_ms: dates.min().map_or(0, |oldest| WallTime::now().0.saturating_sub(oldest)),
@@ -381,16 +420,27 @@ fn unless_raced<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
-/// The groups whose partitions the caller `may_see`.
-pub async fn list(
+/// Gives `take` each group whose partition the caller `may_see`, until it breaks. Any user may make any number of them.
+pub async fn list<B>(
     client: &Arc<Client>,
     may_see: impl Fn(&[u8]) -> bool,
-) -> Result<Vec<v1::Group>, Error> {
-    let listed = client.scan_prefix(GROUPS_PREFIX, "").await?;
-    let names = listed.iter().filter_map(|it| str::from_utf8(&it.key).ok());
-    let names =
-        names.filter(|it| super::check_name("group", it).is_ok() && may_see(&partition_of(it)));
-    let reads = Vec::from_iter(names.map(|name| Store::new(client.clone(), name).describe()));
-    let groups: Vec<_> = stream::iter(reads).buffered(GROUPS_READ_AT_ONCE).try_collect().await?;
-    Ok(groups.into_iter().flatten().collect())
+    mut take: impl FnMut(v1::Group) -> ControlFlow<B>,
+) -> Result<ControlFlow<B>, Error> {
+    let mut next = Some(Bytes::new());
+    while let Some(start) = next {
+        let page = client.scan(GROUPS_PREFIX, start, None, 0).await?;
+        let names = page.items.into_iter().filter_map(|it| String::from_utf8(it.key.into()).ok());
+        let is_wanted =
+            |it: &String| super::check_name("group", it).is_ok() && may_see(&partition_of(it));
+        let names = Vec::from_iter(names.filter(is_wanted));
+        let read = |name| Store { client: client.clone(), name }.describe();
+        let mut groups = stream::iter(names).map(read).buffered(GROUPS_READ_AT_ONCE);
+        while let Some(group) = groups.try_next().await? {
+            if let Some(ended @ ControlFlow::Break(_)) = group.map(&mut take) {
+                return Ok(ended);
+            }
+        }
+        next = page.next;
+    }
+    Ok(ControlFlow::Continue(()))
 }

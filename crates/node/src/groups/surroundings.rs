@@ -9,18 +9,23 @@ use flotilla_multiraft::admission::Permit;
 use flotilla_proto::v1::GroupDefinition;
 use flotilla_security::Role;
 use flotilla_types::feed::Change;
-use flotilla_types::{ClusterId, Error, Guard, Item, Mutation, NodeId, RequestId, Write};
+use flotilla_types::{
+    ClusterId, Error, Guard, Item, Mutation, NodeId, RequestId, Write, prefix_end,
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Caller;
-use super::store::{Positions, Store};
+use super::store::{Positions, Store, are_too_many};
 
 pub trait Partitions {
     fn cluster(&self) -> ClusterId;
 
+    fn shard_count(&self) -> u32;
+
     async fn get(&self, partition: Bytes, key: Bytes) -> Result<Option<Item>, Error>;
 
+    /// It may end early once the items [are too many](are_too_many).
     async fn scan(&self, partition: Bytes, prefix: &'static str) -> Result<Vec<Item>, Error>;
 
     /// Returns the version of the first mutation.
@@ -67,12 +72,23 @@ impl Partitions for Arc<Client> {
         Client::cluster(self)
     }
 
+    fn shard_count(&self) -> u32 {
+        self.routes().shard_count()
+    }
+
     async fn get(&self, partition: Bytes, key: Bytes) -> Result<Option<Item>, Error> {
         Client::get(self, partition, key).await
     }
 
     async fn scan(&self, partition: Bytes, prefix: &'static str) -> Result<Vec<Item>, Error> {
-        self.scan_prefix(partition, prefix).await
+        let (mut items, mut next) = (Vec::new(), Some(Bytes::from(prefix)));
+        while let Some(start) = next.filter(|_| !are_too_many(&items)) {
+            let end = prefix_end(prefix.as_bytes());
+            let page = Client::scan(self, partition.clone(), start, end, 0).await?;
+            items.extend(page.items);
+            next = page.next;
+        }
+        Ok(items)
     }
 
     async fn write(

@@ -289,7 +289,7 @@ impl Node {
         });
         tokio::spawn({
             let front = front.clone();
-            async move { front.watch_name().await }
+            async move { tokio::join!(front.watch_name(), front.fetch_maps_for_forwarders()) }
         });
         if let Some(security) = &security {
             tokio::spawn(auth::keep_shares_current(security.clone(), self.admission.clone()));

@@ -9,7 +9,9 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::task::{Context, Poll};
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
@@ -28,7 +30,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
@@ -44,20 +46,28 @@ const RIGHTS_CHANGED: &str = "the caller's rights have changed";
 /// Loads the certificate directory, and keeps up with changes to it.
 pub fn start(dir: &Path) -> Result<Arc<Security>, Failure> {
     let security = Arc::new(Security::open(dir)?);
-    tokio::spawn(keep_reloading(security.clone(), signal(SignalKind::hangup())?));
+    let (mut hang_ups, (hurry, hurried)) = (signal(SignalKind::hangup())?, sync_channel(1));
+    tokio::spawn(async move {
+        while hang_ups.recv().await.is_some() {
+            _ = hurry.try_send(());
+        }
+    });
+    let reloaded = security.clone();
+    thread::Builder::new()
+        .name("reload".into())
+        .spawn(move || keep_reloading(&reloaded, hurried))?;
     Ok(security)
 }
 
+/// It has a thread to itself, since any that is shared may be waiting for a data disk that hangs.
 /// The two reloads are apart, so that a broken certificate cannot hold up a revocation.
-async fn keep_reloading(security: Arc<Security>, mut hang_up: Signal) {
+fn keep_reloading(security: &Security, hurried: Receiver<()>) {
+    crate::os::make_this_thread_ordinary();
     let (mut certificates, mut users) = (None, None);
-    loop {
-        _ = timeout(RELOAD_EVERY, hang_up.recv()).await;
-        let security = security.clone();
-        let reload = move || (security.reload_certificates(), security.reload_users());
-        let Ok(outcomes) = tokio::task::spawn_blocking(reload).await else { return };
-        report("certificates", outcomes.0, &mut certificates);
-        report("users", outcomes.1, &mut users);
+    while hurried.recv_timeout(RELOAD_EVERY) != Err(RecvTimeoutError::Disconnected) {
+        let outcomes = (security.reload_users(), security.reload_certificates());
+        report("users", outcomes.0, &mut users);
+        report("certificates", outcomes.1, &mut certificates);
     }
 }
 
@@ -183,9 +193,9 @@ impl Caller {
         self.security.share_of(&user.user)
     }
 
-    /// Whose room a call takes, if not its caller's. It lends the call no rights.
-    pub fn relayed_for(&self, user: &[u8]) -> Option<Arc<Pass>> {
-        self.security.pass_of(str::from_utf8(user).ok().filter(|_| self.is_node())?)
+    /// If it is a node, whose word for its own callers is then judged by this.
+    pub fn judge(&self) -> Option<&Security> {
+        self.is_node().then_some(&self.security)
     }
 }
 

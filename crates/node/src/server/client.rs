@@ -143,7 +143,7 @@ impl Client {
             self.remembered.clear();
         }
         let known = signature.and_then(|signature| {
-            self.remembered.iter().find(|it| are_equal(&it.0, signature) && !it.1.have_lapsed())
+            self.remembered.iter().find(|it| are_equal(&it.0, signature) && !it.1.is_revoked())
         });
         let (terms, permit) = match known {
             Some((_, terms)) => match self.connection.admit_again(terms) {

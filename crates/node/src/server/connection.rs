@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use flotilla_http2::{Incoming, Limits};
 use flotilla_multiraft::admission::{Account, Admission, Permit};
 use flotilla_proto::{metadata, status_from_error};
-use flotilla_security::{Need, Pass, Role, Stream};
+use flotilla_security::{FROM_NODE, Need, Pass, Role, Stream};
 use flotilla_types::Error;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use http_body_util::Full;
 use hyper::service::Service;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::service::TowerToHyperService;
@@ -24,12 +25,12 @@ use tonic::transport::server::TcpConnectInfo;
 use crate::api::grpc::framing::Messages;
 use crate::api::grpc::methods::{self, Method};
 use crate::api::rows::Terms;
-use crate::api::{FINGERPRINT, Front, Origin};
+use crate::api::{DEFAULT_TIMEOUT, FINGERPRINT, Front, Origin, Shown, parse_timeout};
 use crate::audit::AuditedCall;
 use crate::server::auth::{Caller, RELAYED_FOR, Revocable};
 use crate::server::client::Client;
 use crate::server::grpc_rules;
-use crate::server::limits::buffers::{Arriving, Buffers, ConnectionBuffers, Leaving, Sheddable};
+use crate::server::limits::buffers::{Buffers, ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimit;
 use crate::server::limits::slot::ConnectionSlot;
@@ -46,7 +47,7 @@ const CONSUME: &str = "/flotilla.v1.Groups/Consume";
 const CONTROL: &str = "/flotilla.internal.v1.Control/";
 const ADMIN: &str = "/flotilla.v1.Admin/";
 /// Only a node is believed in these. One that is not secured takes anybody's word for it.
-const NODES_HEADERS: [&str; 2] = [RELAYED_FOR, FINGERPRINT];
+const NODES_HEADERS: [&str; 4] = [RELAYED_FOR, metadata::CREDENTIAL, FROM_NODE, FINGERPRINT];
 
 pub struct Connection {
     pub front: Arc<Front>,
@@ -155,15 +156,25 @@ impl Connection {
         let this = self.clone();
         // The rest waits for the first poll, which a call that is cancelled at once never gets.
         Box::pin(async move {
-            let (buffers, pass, path) =
-                (origin.buffers.clone(), origin.pass.clone(), request.uri().path());
-            let (is_stream, most_bytes) =
-                (matches!(path, SUBSCRIBE | LED_CHANGES | CONSUME), grpc_rules::most_bytes(path));
-            let guard = |body| Revocable {
-                body: buffers.receive(body, is_stream, most_bytes),
-                pass: pass.clone(),
+            let (buffers, pass) = (origin.buffers.clone(), origin.pass.clone());
+            let (head, body) = request.into_parts();
+            let path = head.uri.path();
+            let is_stream = matches!(path, SUBSCRIBE | LED_CHANGES | CONSUME);
+            let body = buffers.receive(body, is_stream, grpc_rules::most_bytes(path));
+            let mut body = Revocable { body, pass: pass.clone() };
+            let timeout = head.headers.get("grpc-timeout").and_then(|it| it.to_str().ok());
+            let patience = timeout.and_then(parse_timeout).unwrap_or(DEFAULT_TIMEOUT) / 2;
+            let response = match this.front.errands.admit(path, &origin, &mut body, patience).await
+            {
+                Ok(turn) => {
+                    let body = match &turn {
+                        Some((_, request)) => Body::new(Full::new(request.clone())),
+                        None => Body::new(body),
+                    };
+                    this.dispatch(Request::from_parts(head, body), origin).await
+                }
+                Err(refusal) => refusal.into_http(),
             };
-            let response = this.dispatch(request.map(guard), origin).await;
             buffers.send(response.map(|body| Revocable { body, pass }), sheddable, Some(permit))
         })
     }
@@ -173,7 +184,10 @@ impl Connection {
         if !self.may_be_node() {
             NODES_HEADERS.iter().for_each(|&name| _ = request.headers_mut().remove(name));
         }
-        let user = request.headers().get(RELAYED_FOR).and_then(|it| self.user_named(it.as_bytes()));
+        let header = |name| request.headers().get(name).map(|it| it.as_bytes());
+        let shown = header(metadata::CREDENTIAL).map(Shown::Credential);
+        let user =
+            shown.or(header(RELAYED_FOR).map(Shown::Name)).map_or(Ok(None), |it| self.judge(it));
         let is_grpc = grpc_rules::check_is_grpc(request);
         // It only says how a message would be compressed. One that is, is refused as it arrives.
         request.headers_mut().remove("grpc-encoding");
@@ -181,7 +195,7 @@ impl Connection {
         let is_for_us = self.front.check_addressee(request.headers()).map_err(Refusal::Misdirected);
         let is_known = self.check_name(request);
         // Even what is not gRPC counts against the connection's limits.
-        let admitted = self.admit(request, user.as_ref());
+        let admitted = self.admit(request, user);
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let is_for_us = is_known.map_err(|it| self.refuse_name(it, pass.is_some())).and(is_for_us);
         let path = request.uri().path();
@@ -190,18 +204,12 @@ impl Connection {
         } else {
             &self.buffers
         };
-        let payer = user.clone().or(pass.clone());
-        let buffers = shares.of(payer.as_ref());
+        let buffers = shares.of(pass.as_ref());
         let sheddable = Sheddable::of(path, pass.as_deref());
         let admitted =
             is_grpc.map_err(Refusal::Http).and(is_for_us).and(admitted.map_err(Refusal::Grpc));
-        let origin = Origin {
-            account: self.account_of(payer.as_ref()),
-            buffers,
-            pass,
-            payer,
-            from: self.from(),
-        };
+        let origin =
+            Origin { account: self.account_of(pass.as_ref()), buffers, pass, from: self.from() };
         Checked { origin, sheddable, permit: admitted.map(|(_, permit)| permit) }
     }
 
@@ -211,24 +219,19 @@ impl Connection {
         Terms { context, is_forwarded, .. }: &Terms,
     ) -> Result<Permit, BoxFuture<'static, Response<Answer>>> {
         let permit = match is_forwarded {
-            true => self.slot.admit_relayed(context.payer.as_ref()),
-            false => self.slot.admit_another(context.payer.as_ref()),
+            true => self.slot.admit_relayed(context.pass.as_ref()),
+            false => self.slot.admit_another(context.pass.as_ref()),
         };
         permit.map_err(|error| {
-            let crate::api::Context { account, buffers, pass, payer, from, .. } = context.clone();
+            let crate::api::Context { account, buffers, pass, from, .. } = context.clone();
             let refusal = Refusal::Grpc(error).into_response();
-            Origin { account, buffers, pass, payer, from }.refuse(refusal, Sheddable::Yes)
+            Origin { account, buffers, pass, from }.refuse(refusal, Sheddable::Yes)
         })
     }
 
-    /// What a call is charged to, if the node with `pass` makes it for the user with this name. The last is its payer.
-    pub fn room_of(
-        &self,
-        user: &[u8],
-        pass: &Option<Arc<Pass>>,
-    ) -> (Arc<Account>, Buffers, Option<Arc<Pass>>) {
-        let payer = self.user_named(user).or(pass.clone());
-        (self.account_of(payer.as_ref()), self.buffers.of(payer.as_ref()), payer)
+    /// What a user's calls are charged to.
+    pub fn room_of(&self, pass: Option<&Arc<Pass>>) -> (Arc<Account>, Buffers) {
+        (self.account_of(pass), self.buffers.of(pass))
     }
 
     fn from(&self) -> Option<IpAddr> {
@@ -239,8 +242,10 @@ impl Connection {
         self.caller.as_ref().is_none_or(Caller::is_node)
     }
 
-    fn user_named(&self, name: &[u8]) -> Option<Arc<Pass>> {
-        self.caller.as_ref()?.relayed_for(name)
+    /// The pass of the user for whom the node at the other end makes a call. `None` if it is for no user.
+    pub fn judge(&self, shown: Shown) -> Result<Option<Arc<Pass>>, Error> {
+        let security = self.caller.as_ref().and_then(Caller::judge);
+        security.map_or(Ok(None), |security| self.front.judge(security, shown))
     }
 
     fn check_name<B>(&self, request: &Request<B>) -> Result<(), Error> {
@@ -265,7 +270,7 @@ impl Connection {
 
     fn dispatch(
         &self,
-        mut request: Request<Revocable<Arriving<Incoming>>>,
+        mut request: Request<Body>,
         origin: Origin,
     ) -> impl Future<Output = Response<Body>> {
         let Some(method) = Method::at(request.uri().path()) else {
@@ -273,7 +278,7 @@ impl Connection {
                 AuditedCall::of(request.uri().path(), origin.pass.as_deref(), origin.from);
             request.extensions_mut().insert(origin);
             request.extensions_mut().insert(self.addresses.clone());
-            let request = request.map(Body::new).map(|body| match &audited {
+            let request = request.map(|body| match &audited {
                 Some(call) => call.watch(body),
                 None => body,
             });
@@ -303,11 +308,11 @@ impl Connection {
         request.headers().contains_key(RELAYED_FOR) && request.uri().path() != FOLLOW
     }
 
-    /// `user` is whom another node has made the call for.
+    /// `user` is whom another node has made the call for. If there is one, the pass is that one's.
     fn admit<B>(
         &self,
         request: &mut Request<B>,
-        user: Option<&Arc<Pass>>,
+        user: Result<Option<Arc<Pass>>, Error>,
     ) -> Result<(Option<Arc<Pass>>, Permit), Error> {
         let need = Need::of_grpc(request.uri().path());
         let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit_call(need, request));
@@ -317,11 +322,11 @@ impl Connection {
             Err(_) => true,
         };
         if !is_unauthenticated {
-            let pass = pass?;
-            let payer = user.or(pass.as_ref());
+            let caller = pass?;
+            let pass = user?.or_else(|| caller.clone());
             let permit = match self.is_forwarded(request) {
-                true => self.slot.admit_forwarded(pass.as_ref(), payer)?,
-                false => self.slot.admit(request.uri().path(), payer)?,
+                true => self.slot.admit_forwarded(caller.as_ref(), pass.as_ref())?,
+                false => self.slot.admit(request.uri().path(), pass.as_ref())?,
             };
             return Ok((pass, permit));
         }

@@ -33,7 +33,6 @@ const REFUSAL_BYTES: usize = 192;
 pub struct Subscribing {
     front: Arc<Front>,
     pass: Option<Arc<Pass>>,
-    payer: Option<Arc<Pass>>,
     name: CallerName,
     /// `None` once the client has finished sending.
     requests: Option<Messages>,
@@ -62,7 +61,7 @@ impl Front {
         requests: Messages,
     ) -> Result<Subscribing, Error> {
         let acquire =
-            |class| self.connections.acquire(class, context.payer.as_ref()).map_err(refuse);
+            |class| self.connections.acquire(class, context.pass.as_ref()).map_err(refuse);
         let server = if context.may_forward {
             let permit = acquire(Class::RELAY)?;
             Server::Forwarding((Forwarding::new(self, context, membership).await?, permit).into())
@@ -72,11 +71,10 @@ impl Front {
         Ok(Subscribing {
             front: self.clone(),
             pass: context.pass.clone(),
-            payer: context.payer.clone(),
             name: context.name.clone(),
             requests: Some(requests),
             ids: Ids::default(),
-            permit: self.connections.empty_permit(context.payer.as_ref()),
+            permit: self.connections.empty_permit(context.pass.as_ref()),
             refusals: context.buffers.permit(),
             server,
             epoch_start: membership.map.epoch_start().0,
@@ -219,7 +217,7 @@ impl Subscribing {
                 Server::Forwarding(_) => Forwarding::SUBSCRIPTION_BYTES,
             };
         let connections = &self.front.connections;
-        connections.check(Class::subscription(bytes), self.payer.as_ref()).map_err(refuse)?;
+        connections.check(Class::subscription(bytes), self.pass.as_ref()).map_err(refuse)?;
         self.permit.resize(self.permit.load() + Load::bytes(bytes));
         Ok(wanted)
     }

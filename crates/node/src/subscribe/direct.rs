@@ -39,7 +39,7 @@ impl Direct {
     pub fn new(front: Arc<Front>, context: &Context) -> Result<Direct, Error> {
         front.host.check_running()?;
         let (session, buffers) = (Session::default(), context.buffers.permit());
-        let keys = front.connections.holding(context.payer.as_ref());
+        let keys = front.connections.holding(context.pass.as_ref());
         Ok(Direct {
             front,
             account: context.account.clone(),

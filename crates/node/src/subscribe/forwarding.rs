@@ -49,7 +49,8 @@ impl OwnClient {
         if let Some(client) = shared.0.upgrade().filter(|_| shared.1 == map.name()) {
             return Ok(client);
         }
-        let (cluster, dialer) = (Some(map.cluster()), self.dialer.clone().naming(map.name()));
+        let (cluster, dialer) =
+            (Some(map.cluster()), self.dialer.clone().naming(map.name()).as_node(*node));
         let options = Options { timeout: LONGEST_SEARCH, cluster, dialer, ..Options::default() };
         let ourselves = &map.node(*node).ok_or(Error::NoQuorum)?.addr;
         let client =

@@ -36,7 +36,6 @@ use tonic::{Request, Status};
 
 use crate::api::grpc::framing::{Messages, encode};
 use crate::api::{Context, Front};
-use crate::server::auth::RELAYED_FOR;
 use crate::server::limits::buffers::{Buffers, grow};
 use crate::server::limits::connections::Class;
 use crate::server::limits::refusals::refuse;
@@ -100,7 +99,7 @@ impl Leaders {
         mut requests: Requests,
     ) -> Result<impl Stream<Item = Result<SubscribeReply, Status>>, Status> {
         let Leaders { front, context, .. } = &*self;
-        let permit = front.connections.acquire(Class::LEADERS_STREAM, context.payer.as_ref());
+        let permit = front.connections.acquire(Class::LEADERS_STREAM, context.pass.as_ref());
         let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
         let unreachable = || Status::unavailable("the leader is out of reach");
         let map = front.membership().map_err(status_from_error)?.map;
@@ -109,7 +108,7 @@ impl Leaders {
 
         // On a detour, each of the two nodes has half the time for which a record may wait.
         let is_detour = context.is_relayed || !requests.metadata().contains_key(NO_FORWARD);
-        requests.metadata_mut().insert(RELAYED_FOR, context.user());
+        context.user().mark(requests.metadata_mut());
         let requests = flotilla_proto::metadata::named(requests, map.name());
         let ended = CancellationToken::new();
         let requests = requests.map(|it| it.take_until(ended.clone().cancelled_owned()).boxed());

@@ -3,6 +3,7 @@
 //   unreadable    a hard link to a file, whose first page then cannot be read
 //   sector        its length is the offset of the page that fails in place of the first. A write there mends it
 //   THREAD.PID    the next write by that thread of that process fails, and takes this file away
+//   hung.PID      every sync by that process waits for as long as this file is there
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -50,4 +51,22 @@ ssize_t pwrite64(int fd, const void *buffer, size_t bytes, off64_t offset) {
         unlink(flag);
     }
     return ((typeof(pwrite64) *)dlsym(RTLD_NEXT, "pwrite64"))(fd, buffer, bytes, offset);
+}
+
+static int sync_once_it_may(const char *call, int fd) {
+    char name[32], path[PATH_MAX];
+    struct stat found;
+    snprintf(name, sizeof name, "hung.%d", getpid());
+    while (find(name, path, &found)) {
+        usleep(20000);
+    }
+    return ((typeof(fsync) *)dlsym(RTLD_NEXT, call))(fd);
+}
+
+int fsync(int fd) {
+    return sync_once_it_may("fsync", fd);
+}
+
+int fdatasync(int fd) {
+    return sync_once_it_may("fdatasync", fd);
 }

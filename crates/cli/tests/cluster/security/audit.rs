@@ -121,3 +121,16 @@ async fn a_flood_of_drops_neither_fills_the_disk_nor_pushes_out_what_admins_did(
     let left_out = async || cluster.metric(0, "flotilla_audit_left_out_total").await > 0;
     eventually("a metric says so", left_out).await;
 }
+
+#[tokio::test]
+async fn a_denied_listing_has_a_line() {
+    let secured = Secured::start().await;
+    let request = v1::ListPartitionsRequest { prefix: "bank/".into(), ..Default::default() };
+    let mut reader = secured.stub(&secured.token(&secured.reader), 0);
+    assert_eq!(code(reader.list_partitions(request).await), Code::PermissionDenied);
+    let line = json!({ "user": "reader", "what": { "partition": "bank/" }, "outcome": "denied" });
+    eventually("it has a line", async || {
+        count(&audit(&secured.cluster, "--log refused").await, line.clone()) > 0
+    })
+    .await;
+}

@@ -2,6 +2,7 @@
 
 mod audit;
 mod changes;
+mod forwarded;
 mod groups;
 mod listings;
 mod open_calls;
@@ -37,13 +38,16 @@ impl Secured {
     }
 
     async fn with_config(config: &str) -> Secured {
-        let mut cluster = Cluster::stopped(3, config);
+        Secured::found(Cluster::stopped(3, config)).await
+    }
+
+    async fn found(mut cluster: Cluster) -> Secured {
         cluster.secure().await;
         let reader = cluster.cert("token reader --role read --prefix chat/").await.trim().into();
         let writer = cluster.cert("token writer --role write --prefix chat/").await.trim().into();
         cluster.cert("client writer").await;
         cluster.restart_all();
-        cluster.run("init --shards 8 --nodes 3").await.text();
+        cluster.run(&format!("init --shards 8 --nodes {}", cluster.nodes().len())).await.text();
         cluster.await_whole().await;
         Secured { cluster, reader, writer }
     }

@@ -12,13 +12,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::*;
 use crate::backup::new_directory;
 use crate::harness::{eventually, run};
+use crate::io_errors::fit_failing_disks;
 use crate::recover::recover_without;
 
 const REFUSED: Code = Code::Unauthenticated;
 
 impl Secured {
     /// Returns what shows its token.
-    async fn add_user(&self, line: &str) -> Dialer {
+    pub(super) async fn add_user(&self, line: &str) -> Dialer {
         self.token(&self.cluster.run(&format!("user add {line}")).await.text())
     }
 
@@ -217,6 +218,59 @@ async fn a_restore_brings_no_users_and_an_export_carries_them_with_their_revocat
     assert!(new.all_say(&new.token(&ann), Code::Ok).await);
     assert!(new.all_say(&new.token(&new.writer), REFUSED).await);
     assert_eq!(new.listed("ann").await, old.listed("ann").await);
+}
+
+#[tokio::test]
+async fn an_export_needs_the_directory_and_what_a_failed_one_leaves_is_not_imported() {
+    let mut secured = Secured::start().await;
+    let export = secured.cluster.certs().join("users.toml");
+    std::fs::write(&export, "").unwrap();
+    let import = format!("user import {}", export.display());
+    secured.cluster.run(&import).await.fails(1, "no list of users");
+
+    secured.add_user("ann --role read").await;
+    secured.cluster.kill([1, 2]);
+    let failed = secured.cluster.run("user export --timeout 2s").await;
+    assert!(failed.status != Some(0) && failed.stdout.is_empty(), "{}", failed.stderr);
+    assert!(secured.cluster.run("user list").await.stderr.contains("may be out of date"));
+}
+
+#[tokio::test]
+async fn an_import_names_the_admins_that_it_has_moved_into_the_cluster() {
+    let secured = Secured::start().await;
+    let file = secured.cluster.certs().join("not-yet-copied.toml");
+    let admin = |name| format!("[users.{name}]\nrole = 'admin'\nprefixes = ['']\n");
+    std::fs::write(&file, admin("admin") + &admin("newcomer")).unwrap();
+    let said = secured.cluster.run(&format!("user import {}", file.display())).await.text();
+    assert!(said.trim().ends_with("shuts them out: newcomer"), "{said}");
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_hangs_takes_revocations_from_the_cluster_and_from_its_file() {
+    let mut cluster = Cluster::stopped(3, "");
+    let faults = fit_failing_disks(&mut cluster).await;
+    let secured = Secured::found(cluster).await;
+    let (ann, cluster) = (secured.add_user("ann --role read").await, &secured.cluster);
+    let admin = secured.certificate(&cluster.certs(), "admin");
+    let admin = &Admin::new(vec![cluster.addr(1)], PATIENCE).with_dialer(admin);
+    let change = async |action: v1::user_change::Action, name: String| {
+        let user = Some(v1::User { name, ..Default::default() });
+        let change = v1::UserChange { action: action.into(), user };
+        admin.change_users(vec![change], true).await.unwrap()
+    };
+
+    std::fs::write(faults.join(format!("hung.{}", cluster.pid(0).as_raw_pid())), "").unwrap();
+    // Each of these has the node store a map, or read its audit log, on one of its few threads for such work.
+    let revoke = v1::user_change::Action::Revoke;
+    let changes = join_all((0..6).map(|it| change(revoke, format!("stranger-{it}"))));
+    let audits = join_all((0..6).map(async |_| admin.audit(&Default::default()).await));
+    tokio::join!(changes, audits);
+
+    assert_eq!(change(revoke, "ann".into()).await.nodes_behind.len(), 1);
+    eventually("it refuses ann", async || secured.says(0, &ann).await == REFUSED).await;
+    cluster.cert("revoke reader").await;
+    let reader = secured.token(&secured.reader);
+    eventually("it refuses the reader", async || secured.says(0, &reader).await == REFUSED).await;
 }
 
 #[tokio::test]

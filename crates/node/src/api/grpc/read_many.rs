@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::unary::hold;
+use super::write_many::size_of_result;
 use crate::api::forward::{Hop, Sought};
 use crate::api::{Context, Front};
 use crate::driver::{Call, Mailbox, confine, to_wire};
@@ -147,16 +148,24 @@ impl Many<'_> {
         gives_up: fn(&Self, &Results) -> bool,
     ) -> Option<Results> {
         let half_time = clock::moment() + clock::until(self.context.deadline) / 2;
-        let mut running = FuturesUnordered::from_iter(groups.into_iter().map(|it| self.run(it)));
-        let mut all = Results::new();
-        while let Some((results, regrouped)) = running.next().await {
+        let (mut running, mut all, mut groups) = (FuturesUnordered::new(), Results::new(), groups);
+        let (run, mut searches) = (|group| self.run(group), self.context.buffers.permit());
+        loop {
+            // Each has a search of its own, which lasts until the deadline if its shard has no leader.
+            for group in groups {
+                match grow(&mut searches, size_of_result(&run)) {
+                    Ok(()) => running.push(run(group)),
+                    Err(error) => all.extend(fail(&group, error)),
+                }
+            }
+            let Some((results, regrouped)) = running.next().await else { return Some(all) };
+            searches.resize(Load::bytes(running.len() * size_of_result(&run)));
             if clock::moment() < half_time && gives_up(&self, &results) {
                 return None;
             }
             all.extend(results);
-            running.extend(regrouped.into_iter().map(|it| self.run(it)));
+            groups = regrouped;
         }
-        Some(all)
     }
 
     /// Whether an answer was refused that the reply itself has room for.

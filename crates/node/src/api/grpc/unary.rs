@@ -22,7 +22,7 @@ impl Front {
         membership: &Membership,
         request: Request,
     ) -> Result<Response, Error> {
-        // Before any forwarding, since the leader then sees only this node's certificate.
+        // Before any forwarding, since a leader of an earlier release takes this node's word.
         let request = confine(context.pass.as_deref(), request)?;
         crate::audit::note_write(context, &request);
         let tokens = membership.map.tokens();

@@ -13,7 +13,7 @@ use flotilla_http2::Refusal;
 use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES, Permit};
 use flotilla_proto::{PlainMessage, status_from_error};
 use flotilla_security::{Need, Role};
-use flotilla_types::{Error, Limit};
+use flotilla_types::{Error, Limit, RequestId};
 use hyper::StatusCode;
 
 use super::Terms;
@@ -105,10 +105,22 @@ pub(super) fn admit_write(
     behind_for: Duration,
 ) -> Result<Permit, Error> {
     let account = &terms.context.account;
+    if is_stale(behind_for, timeout) {
+        count_refusal(account);
+        return Err(Error::Overloaded(Limit::Requests));
+    }
     // Another node has already spent work on it, so it goes before those that come directly.
     let allowed = if terms.is_forwarded { timeout + timeout / 2 } else { timeout };
-    let is_retry = || request_id(request).is_some_and(|id| account.let_retry_pass(id));
-    if is_stale(behind_for, timeout) || account.room_for_writes(allowed) == 0 && !is_retry() {
+    admit_in_time(account, allowed, || request_id(request))
+}
+
+/// For any write that goes the way of a unary call.
+pub fn admit_in_time(
+    account: &Account,
+    timeout: Duration,
+    id: impl FnOnce() -> Option<RequestId>,
+) -> Result<Permit, Error> {
+    if account.room_for_writes(timeout) == 0 && !id().is_some_and(|id| account.let_retry_pass(id)) {
         count_refusal(account);
         return Err(Error::Overloaded(Limit::Requests));
     }

@@ -85,11 +85,6 @@ impl Terms {
     pub fn is_revoked(&self) -> bool {
         self.context.pass.as_deref().is_some_and(Pass::is_revoked)
     }
-
-    /// If so, new calls need new terms.
-    pub fn have_lapsed(&self) -> bool {
-        self.is_revoked() || self.context.payer.as_deref().is_some_and(Pass::is_revoked)
-    }
 }
 
 pub enum Row {

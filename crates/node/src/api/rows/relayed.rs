@@ -1,6 +1,6 @@
 //! The calls that another node [passes on](super::relays), as their leader takes them.
 //!
-//! Each is admitted as the unary call that it was, and takes the room of its own user. The first node has authorised it.
+//! Each is admitted as the unary call that it was, and takes the room of its own user. It is authorised again here.
 //!
 //! The replies of all users leave in one line, so a long answer would hold up everybody's. It is not sent. In its place this
 //! node names itself as the leader, and the first node asks again by a call of its own, which takes turns on the link.
@@ -10,7 +10,6 @@ use std::sync::Arc;
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, Permit};
 use flotilla_proto::PlainMessage;
-use flotilla_security::Pass;
 use flotilla_types::Error;
 use foldhash::HashMap;
 use tonic::Status;
@@ -22,7 +21,7 @@ use super::{Round, Terms, Turn, admission};
 use crate::api::grpc::encoded_replies::EncodedReplies;
 use crate::api::grpc::methods::Kind;
 use crate::api::grpc::unary::warn_of_alteration;
-use crate::api::{Context, time_allowed};
+use crate::api::{Context, Shown, time_allowed};
 use crate::driver::{Mailbox, Parcel};
 use crate::os::clock;
 use crate::server::connection::Connection;
@@ -31,8 +30,10 @@ const LONGEST_ANSWER_BYTES: usize = 32 << 10;
 
 pub struct Relayed {
     connection: Arc<Connection>,
-    /// By their names.
-    users: HashMap<Box<[u8]>, Arc<Terms>>,
+    /// By their names, and by their credentials. They stand until the map changes.
+    users: [HashMap<Box<[u8]>, Arc<Terms>>; 2],
+    /// See [`Round::follow_map`].
+    map: u64,
     /// By their tags.
     taken: HashMap<u64, Taken>,
     replies: EncodedReplies,
@@ -57,8 +58,8 @@ impl Calls for Relayed {
     ) -> Result<(), Status> {
         let call = Envelope::parse(&message)
             .ok_or_else(|| Status::internal("a relayed call is cut short"))?;
-        let terms = self.terms_of(call.user, terms);
-        match self.start(&call, terms, round, turn) {
+        let terms = self.terms_of(call.user, terms, round);
+        match terms.and_then(|terms| self.start(&call, terms, round, turn)) {
             Ok(taken) => _ = self.taken.insert(call.tag, taken),
             Err(error) => self.replies.push_all([call.tag].into_iter(), error),
         }
@@ -80,22 +81,33 @@ impl Calls for Relayed {
 impl Relayed {
     pub(super) fn new(connection: Arc<Connection>) -> Relayed {
         let (users, taken, replies, charges) = Default::default();
-        Relayed { connection, users, taken, replies, charges }
+        Relayed { connection, users, map: 0, taken, replies, charges }
     }
 
-    fn terms_of(&mut self, user: &[u8], stream: &Terms) -> Arc<Terms> {
-        // A node that is not secured has no users, and anybody could fill the table.
-        let user = if stream.context.pass.is_some() { user } else { &[] };
-        if let Some(terms) = self.users.get(user).filter(|it| !it.have_lapsed()) {
-            return terms.clone();
+    fn terms_of(
+        &mut self,
+        user: Shown,
+        stream: &Terms,
+        round: &mut Round,
+    ) -> Result<Arc<Terms>, Error> {
+        let map = round.follow_map();
+        if std::mem::replace(&mut self.map, map) != map {
+            self.users.iter_mut().for_each(HashMap::clear);
         }
-        let (account, buffers, payer) = self.connection.room_of(user, &stream.context.pass);
-        // Only a decoded call may need more than the right to write, and those are not relayed.
-        let pass = stream.context.pass.as_ref().map(|_| Pass::of_any_writer());
-        let context = Context { account, buffers, payer, pass, ..stream.context.clone() };
-        let terms = Arc::new(Terms::new(context, true));
-        self.users.insert(user.into(), terms.clone());
-        terms
+        let (known, key) = match user {
+            // A node that is not secured has no users, and anybody could fill the table.
+            _ if stream.context.pass.is_none() => (&mut self.users[0], &[][..]),
+            Shown::Name(name) => (&mut self.users[0], name),
+            Shown::Credential(credential) => (&mut self.users[1], credential),
+        };
+        if let Some(terms) = known.get(key).filter(|it| !it.is_revoked()) {
+            return Ok(terms.clone());
+        }
+        round.front.check_sender(stream.context.sender, &round.membership()?.map)?;
+        let pass = self.connection.judge(user)?.or_else(|| stream.context.pass.clone());
+        let (account, buffers) = self.connection.room_of(pass.as_ref());
+        let terms = Terms::new(Context { account, buffers, pass, ..stream.context.clone() }, true);
+        Ok(known.entry(key.into()).insert_entry(terms.into()).get().clone())
     }
 
     fn start(
@@ -110,7 +122,7 @@ impl Relayed {
             warn_of_alteration();
             return Err(Error::NoQuorum);
         }
-        let permit = self.connection.slot.admit_relayed(context.payer.as_ref())?;
+        let permit = self.connection.slot.admit_relayed(context.pass.as_ref())?;
         // One that is not plain for this release goes by the search.
         let message = PlainMessage::of_one(field, tag, request).ok_or(Error::NoQuorum)?;
         let admit_write = || admission::admit_write(request, &terms, timeout, turn.behind_for);

@@ -6,6 +6,9 @@
 //! | tag: 8 | timeout in µs: 8 | CRC-32 of the request: 4 | its field in `Call`: 1 | length of user: 4 | user | request |
 //! ```
 //!
+//! From format 8, `user` is the [credential](flotilla_security::credential) and no longer the name, and the field's top
+//! bit says so.
+//!
 //! The method is new in format 7. A stream is used only once the other node has accepted its headers, so a call that
 //! finds none goes by [the search](crate::api::forward), as a call of its own. A call that has been sent keeps its room
 //! here until that node answers it, even if its caller leaves.
@@ -33,7 +36,7 @@ use tonic::metadata::GRPC_CONTENT_TYPE;
 use crate::api::forward::leads_nowhere;
 use crate::api::grpc::framing::{Messages, prefix_for};
 use crate::api::grpc::methods::Kind;
-use crate::api::{Context, Front, upstream};
+use crate::api::{Context, Front, Shown, upstream};
 use crate::driver::Address;
 use crate::os::clock;
 use crate::server::limits::refusals::refuse;
@@ -41,6 +44,7 @@ use crate::server::limits::refusals::refuse;
 pub const RELAY: &str = "/flotilla.internal.v1.Relay/Calls";
 
 const FIXED_BYTES: usize = 8 + 8 + 4 + 1 + 4;
+const HAS_CREDENTIAL: u8 = 0x80;
 /// How much of the answer may arrive before it is wanted.
 const WINDOW_BYTES: u32 = 1 << 20;
 /// A round begins with room for as much as the last one sent, up to this.
@@ -68,19 +72,23 @@ pub struct Envelope<'a> {
     pub checksum: u32,
     pub field: u8,
     /// Empty if the node is not secured.
-    pub user: &'a [u8],
+    pub user: Shown<'a>,
     pub request: &'a [u8],
 }
 
 impl<'a> Envelope<'a> {
     fn put(&self, out: &mut Vec<u8>) {
-        out.put_slice(&prefix_for(FIXED_BYTES + self.user.len() + self.request.len()));
+        let (flag, user) = match self.user {
+            Shown::Name(name) => (0, name),
+            Shown::Credential(credential) => (HAS_CREDENTIAL, credential),
+        };
+        out.put_slice(&prefix_for(FIXED_BYTES + user.len() + self.request.len()));
         out.put_u64(self.tag);
         out.put_u64(self.timeout.as_micros() as u64);
         out.put_u32(self.checksum);
-        out.put_u8(self.field);
-        out.put_u32(self.user.len() as u32);
-        out.put_slice(self.user);
+        out.put_u8(self.field | flag);
+        out.put_u32(user.len() as u32);
+        out.put_slice(user);
         out.put_slice(self.request);
     }
 
@@ -89,7 +97,9 @@ impl<'a> Envelope<'a> {
         let (tag, timeout) = (fixed.get_u64(), Duration::from_micros(fixed.get_u64()));
         let (checksum, field) = (fixed.get_u32(), fixed.get_u8());
         let (user, request) = rest.split_at_checked(fixed.get_u32() as usize)?;
-        Some(Envelope { tag, timeout, checksum, field, user, request })
+        let user =
+            if field & HAS_CREDENTIAL == 0 { Shown::Name(user) } else { Shown::Credential(user) };
+        Some(Envelope { tag, timeout, checksum, field: field & !HAS_CREDENTIAL, user, request })
     }
 }
 
@@ -105,6 +115,7 @@ pub struct Relays {
     /// A bit for each shard, which is set once the newest map is known to give it to this node. Unlike the map, it fits in the cache.
     own_shards: Vec<u64>,
     last_tag: u64,
+    names_credentials: bool,
     reporter: UnboundedSender<(NodeId, Event)>,
     events: UnboundedReceiver<(NodeId, Event)>,
 }
@@ -144,11 +155,24 @@ impl Relays {
     pub fn new(front: Arc<Front>) -> Relays {
         let ((reporter, events), (by_node, busy, leaders, own_shards)) =
             (unbounded_channel(), Default::default());
-        Relays { front, by_node, busy, leaders, own_shards, last_tag: 0, reporter, events }
+        let names_credentials =
+            front.membership().is_ok_and(|it| it.map.format() >= FormatVersion::V8);
+        Relays {
+            front,
+            by_node,
+            busy,
+            leaders,
+            own_shards,
+            last_tag: 0,
+            names_credentials,
+            reporter,
+            events,
+        }
     }
 
     pub fn follow(&mut self, map: &ClusterMap) {
         self.own_shards.clear();
+        self.names_credentials = map.format() >= FormatVersion::V8;
         for relay in self.by_node.values_mut() {
             relay.sender.take_if(|_| relay.history != (map.name(), map.epoch()));
         }
@@ -227,7 +251,10 @@ impl Relays {
         let (relay, now) = (self.by_node.get_mut(&node).expect("it is open"), clock::moment());
         self.busy.extend(relay.unsent.is_empty().then_some(node));
         self.last_tag += 1;
-        let user = context.payer.as_ref().map_or(&[][..], |pass| pass.user.as_bytes());
+        let user = match context.pass.as_deref().filter(|pass| !pass.is_of_a_node()) {
+            Some(pass) if self.names_credentials => Shown::Credential(pass.credential.as_bytes()),
+            pass => Shown::Name(pass.map_or(&[], |pass| pass.user.as_bytes())),
+        };
         let (tag, timeout, field) = (self.last_tag, deadline - now, kind.field());
         Envelope { tag, timeout, checksum, field, user, request }.put(&mut relay.unsent);
         let pace = kind.is_write().then(|| (account.clone(), account.queue_length(), now));
@@ -326,7 +353,8 @@ impl Reporter {
         headers: HeaderMap,
         mut calls: UnboundedReceiver<Bytes>,
     ) -> Result<(), axum::BoxError> {
-        let (mut channel, _) = upstream::connect(&front.dialer, address, WINDOW_BYTES).await?;
+        let dialer = front.dialer.clone().as_node(front.membership()?.node);
+        let (mut channel, _) = upstream::connect(&dialer, address, WINDOW_BYTES).await?;
         let calls = futures::stream::poll_fn(move |context| calls.poll_recv(context));
         let body = axum::body::Body::from_stream(calls.map(Ok::<_, Status>));
         let mut request = Request::post(RELAY).body(tonic::body::Body::new(body))?;
@@ -358,7 +386,8 @@ mod tests {
 
     #[test]
     fn a_relayed_call_has_the_bytes_that_are_drawn_and_one_that_is_cut_short_is_refused() {
-        let (timeout, user, request) = (Duration::from_micros(258), &b"ann"[..], &b"\x0a\x01r"[..]);
+        let (timeout, user, request) =
+            (Duration::from_micros(258), Shown::Name(b"ann"), &b"\x0a\x01r"[..]);
         let envelope = Envelope { tag: 7, timeout, checksum: 9, field: 2, user, request };
         let mut bytes = Vec::new();
         envelope.put(&mut bytes);
@@ -366,5 +395,20 @@ mod tests {
         assert_eq!(bytes, drawn);
         assert_eq!(Envelope::parse(&bytes[5..]), Some(envelope));
         assert!((5..5 + FIXED_BYTES + 3).all(|end| Envelope::parse(&bytes[5..end]).is_none()));
+
+        let (envelope, mut bytes) = (
+            Envelope {
+                tag: 7,
+                timeout,
+                checksum: 9,
+                field: 2,
+                user: Shown::Credential(b"61."),
+                request,
+            },
+            Vec::new(),
+        );
+        envelope.put(&mut bytes);
+        assert_eq!(bytes[25..33], *b"\x82\0\0\0\x0361.");
+        assert_eq!(Envelope::parse(&bytes[5..]), Some(envelope));
     }
 }

@@ -183,9 +183,11 @@ impl Unary {
         let Some(call) = message.as_ref().and_then(|it| it.encoded_calls().next()) else {
             return self.search(None, round, turn);
         };
-        // Before any forwarding, since the leader then sees only this node's certificate.
-        let role = if kind.is_write() { Role::Write } else { Role::Read };
-        context.pass.as_ref().map_or(Ok(()), |pass| pass.check(role, call.partition()))?;
+        // Before any forwarding, since a leader of an earlier release takes this node's word.
+        context.pass.as_ref().map_or(Ok(()), |pass| match kind.is_write() {
+            true => pass.check_write(call.partition()),
+            false => pass.check(Role::Read, call.partition()),
+        })?;
         let membership = round.membership.as_ref().ok_or(Error::NotLeader { leader: None })?;
         self.shard = membership.map.tokens().shard_of(call.partition());
         context.name.check_shard(self.shard)?;

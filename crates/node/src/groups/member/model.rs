@@ -243,6 +243,10 @@ impl Partitions for Model {
         ClusterId(1)
     }
 
+    fn shard_count(&self) -> u32 {
+        SHARDS
+    }
+
     async fn get(&self, _: Bytes, key: Bytes) -> Result<Option<Item>, Error> {
         self.call(move |world| Ok(world.items(&key).find(|it| it.key == key).cloned())).await
     }

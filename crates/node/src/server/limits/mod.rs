@@ -6,6 +6,7 @@
 pub mod buffers;
 pub mod by_pass;
 pub mod connections;
+pub mod errands;
 mod flood;
 pub mod handshakes;
 pub mod provisional;
