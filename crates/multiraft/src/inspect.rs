@@ -285,7 +285,7 @@ fn split_header(channel: Channel, payload: &[u8]) -> Result<(Settled, &[u8]), Ma
         let (_stream, number) = (input.fixed()?, input.varint()?);
         return Ok((Settled::default(), if number == PROBE { &[] } else { input.0 }));
     }
-    let LiveFrame::Stamped(_, frame) = LiveFrame::decode(payload)? else {
+    let LiveFrame::Stamped(_, _, frame) = LiveFrame::decode(payload)? else {
         return Ok((Settled::default(), &[]));
     };
     let mut input = Decoder(frame);

@@ -107,7 +107,7 @@ impl Sim {
         }
     }
 
-    pub(crate) fn finalize_upgrade(&mut self) {
+    pub fn finalize_upgrade(&mut self) {
         self.publish(Delta { format: FormatVersion::newest(), ..self.map.next_delta() });
     }
 

@@ -120,8 +120,8 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub fn new(id: NodeId, shape: &Shape, dice: &mut Dice) -> Machine {
-        let skew_ms = shape.clock_skew.as_millis() as u64;
+    /// Its safeguards, and the disk for its stamp file.
+    pub fn blank_stamps(id: NodeId, shape: &Shape) -> (Safeguards, Arc<SimDisk>) {
         let disk = Arc::new(SimDisk::new(id.0.into()));
         let stamp_file =
             shape.stamp_file.then(|| Place { disk: disk.clone(), name: "stamp".into() });
@@ -131,6 +131,12 @@ impl Machine {
             stamp_file,
             syncs_own_stamp: false,
         };
+        (safeguards, disk)
+    }
+
+    pub fn new(id: NodeId, shape: &Shape, dice: &mut Dice) -> Machine {
+        let skew_ms = shape.clock_skew.as_millis() as u64;
+        let (safeguards, disk) = Machine::blank_stamps(id, shape);
         Machine {
             id,
             data: DataDirectory::empty(dice, &safeguards),

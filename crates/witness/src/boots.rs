@@ -25,7 +25,7 @@ pub struct BootId(pub u64);
 
 impl BootId {
     /// The half that no mark alters.
-    fn name(self) -> BootId {
+    pub(crate) fn name(self) -> BootId {
         BootId(self.0 & u64::from(u32::MAX))
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! 1. Such a node syncs a batch before it admits anyone. No other copy can honour that batch's stamp.
 //! 2. A peer that answers one of its replicas first syncs every stamp that it holds.
+//! 3. That peer [passes the fence on](crate::fences), to whoever joins the group later.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, Incarnation, Moment, NodeId};
 
+use crate::fences::FenceNo;
 use crate::message::{self, LiveFrame};
 use crate::testimony::{self, Testimony};
 use crate::{BootId, RollbackCheck};
@@ -27,6 +29,7 @@ const STAMP_PATIENCE: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug)]
 pub struct Gate {
     pub check: RollbackCheck,
+    me: NodeId,
     /// The newest batch that holds more than stamps. If the others advanced our own stamp,
     /// neighbours would keep each other writing for ever.
     substantial: BatchNo,
@@ -35,6 +38,8 @@ pub struct Gate {
     /// Stamps that no batch holds yet, and by when one must.
     unsaved: BTreeSet<(NodeId, Incarnation)>,
     save_by: Moment,
+    /// Later fences go in the next batch. They need none of their own, since only what a batch holds can rely on them.
+    fences_saved: FenceNo,
     next_round: Moment,
     sessions_begun: u64,
     was_open: bool,
@@ -44,6 +49,7 @@ impl Gate {
     /// `last` is where the recovered log ends. All of it must be durable. A running peer is never
     /// silent for as long as `suspect_after`.
     pub fn new(
+        me: NodeId,
         testimony: Testimony,
         boot: BootId,
         last: BatchNo,
@@ -53,6 +59,8 @@ impl Gate {
         // The first round may end at once.
         let silence_rounds = 1 + suspect_after.div_duration_f64(ROUND).ceil() as u32;
         Gate {
+            me,
+            fences_saved: testimony.fences.newest(),
             check: RollbackCheck::new(testimony, boot, last, silence_rounds),
             substantial: last,
             fence: BatchNo(0),
@@ -105,7 +113,8 @@ impl Gate {
                 self.check.on_message(peer, message);
                 Ok(None)
             }
-            LiveFrame::Stamped(stamp, payload) => {
+            LiveFrame::Stamped(stamp, news, payload) => {
+                self.check.on_fences(self.me, peer, news);
                 if let Some(incarnation) = self.check.on_stamp(peer, stamp) {
                     self.unsaved.insert((peer, incarnation));
                     self.save_by = self.save_by.min(now + STAMP_PATIENCE);
@@ -135,6 +144,12 @@ impl Gate {
         message::stamped(self.check.stamp(self.substantial))
     }
 
+    /// What must go before the next one to `peer` in place of that, if anything.
+    pub fn prefix_with_fences(&mut self, peer: NodeId) -> Option<Bytes> {
+        let news = self.check.fences_for(peer)?;
+        Some(message::fenced(self.check.stamp(self.substantial), &news))
+    }
+
     /// The record that `batch` must carry, if any. Call it in every turn, with whether the host
     /// has records of its own: if it has none, a record calls for a batch all the same.
     pub fn record(&mut self, now: Moment, batch: BatchNo, substantial: bool) -> Option<Vec<u8>> {
@@ -144,7 +159,9 @@ impl Gate {
             return None;
         }
         let first = self.check.on_batch(batch);
-        let has_record = first.is_some() || !self.unsaved.is_empty();
+        let newest = self.check.testimony().fences.newest();
+        let saved = std::mem::replace(&mut self.fences_saved, newest);
+        let has_record = first.is_some() || !self.unsaved.is_empty() || saved < newest;
         if substantial || has_record {
             self.check.marks.note(batch, now);
         }
@@ -156,7 +173,7 @@ impl Gate {
         let stamps = std::mem::take(&mut self.unsaved).into_iter();
         let stamps =
             stamps.map(|(node, incarnation)| (node, incarnation, held.stamp_of(node, incarnation)));
-        Some(testimony::encode(first.as_slice(), stamps))
+        Some(testimony::encode(first.as_slice(), stamps, held.fences.after(saved)))
     }
 
     pub fn next_deadline(&self) -> Moment {
@@ -188,7 +205,7 @@ mod tests {
             let mut testimony = Testimony::default();
             log.iter().flatten().for_each(|record| testimony.merge(record).unwrap());
             let last = BatchNo(log.len() as u64);
-            let mut gate = Gate::new(testimony, BootId(boot), last, 6 * ROUND, Moment(0));
+            let mut gate = Gate::new(id, testimony, BootId(boot), last, 6 * ROUND, Moment(0));
             gate.check.await_neighbours(neighbours.iter().copied());
             Node { id, gate, log }
         }
@@ -205,6 +222,12 @@ mod tests {
         /// Returns whether the frame passed.
         fn heartbeat(&self, now: Moment, to: &mut Node) -> bool {
             to.gate.receive(now, self.id, self.gate.frame_prefix()).unwrap().is_some()
+        }
+
+        /// The same, with its fences.
+        fn frame(&mut self, to: &mut Node) -> bool {
+            let prefix = self.gate.prefix_with_fences(to.id).unwrap_or(self.gate.frame_prefix());
+            to.gate.receive(Moment(0), self.id, prefix).unwrap().is_some()
         }
 
         fn poll(&mut self, now: Moment, to: &mut Node) {
@@ -285,6 +308,79 @@ mod tests {
         link(&mut a, &mut reverted);
         assert_eq!(b.gate.check.conviction(), None);
         assert_eq!(reverted.gate.check.conviction().map(|conviction| conviction.witness), Some(A));
+    }
+
+    const D: NodeId = NodeId(4);
+
+    /// A has met a copy of B's disk, and D the original, which still runs. Returns A, D and the original.
+    fn beside_two_copies() -> [Node; 3] {
+        let [mut a, mut d, mut original] = [A, D, B].map(|id| Node::boot(id, 1, vec![], &[]));
+        a.gate.check.keep_fences(A);
+        original.turn(Moment(0), true);
+        link(&mut a, &mut original);
+        assert!(original.frame(&mut a));
+        let mut copy = Node::boot(B, 2, original.log.clone(), &[]);
+        copy.turn(Moment(0), true);
+        for (witness, b) in [(&mut a, &mut copy), (&mut d, &mut original)] {
+            link(witness, b);
+            assert!(b.frame(witness));
+        }
+        a.gate.check.link_down(B);
+        // D's questions about the original go unanswered, so it learns nothing from a cross-check.
+        a.gate.link_up(D, Incarnation(0));
+        d.gate.link_up(A, Incarnation(0));
+        for now in (1..=20).map(|round| Moment(0) + round * ROUND) {
+            let is_passed = |frame: &Bytes| !matches!(frame[0], 3 | 4);
+            let (mut to_a, mut to_d) = (Vec::new(), Vec::new());
+            d.gate.poll(now, |to, frame| to_a.extend((to == A).then_some(frame)));
+            a.gate.poll(now, |_, frame| to_d.push(frame));
+            to_a.into_iter().filter(is_passed).for_each(|it| _ = a.gate.receive(now, D, it));
+            to_d.into_iter().filter(is_passed).for_each(|it| _ = d.gate.receive(now, A, it));
+            while a.gate.admit_next().or(d.gate.admit_next()).is_some() {}
+            assert!(original.frame(&mut d));
+        }
+        [a, d, original]
+    }
+
+    #[test]
+    fn a_fence_shuts_out_a_running_copy_with_the_first_frame_that_arrives() {
+        let [mut a, mut d, mut original] = beside_two_copies();
+        let _lost = a.gate.prefix_with_fences(D);
+        assert!(!a.gate.check.has_told_fences(D));
+        assert!(a.frame(&mut d) && !original.frame(&mut d));
+
+        d.gate.check.link_down(A);
+        d.poll(Moment(0), &mut original);
+        assert_eq!(original.gate.check.conviction().map(|it| it.witness), Some(A));
+    }
+
+    #[test]
+    fn fences_go_with_frames_only_until_the_peer_has_them() {
+        let [mut a, mut d, _] = beside_two_copies();
+        (0..2).for_each(|_| assert!(a.frame(&mut d) && d.frame(&mut a)));
+        assert!(a.frame(&mut d) && a.gate.check.has_told_fences(D));
+        assert_eq!((a.gate.prefix_with_fences(D), d.gate.prefix_with_fences(A)), (None, None));
+    }
+
+    #[test]
+    fn a_fence_is_in_the_first_batch_after_its_frame() {
+        let [mut a, mut d, original] = beside_two_copies();
+        assert!(a.frame(&mut d));
+        d.turn(Moment(0), true);
+
+        let (mut d, mut b) = (Node::boot(D, 2, d.log, &[]), Node::boot(B, 3, original.log, &[]));
+        link(&mut d, &mut b);
+        assert_eq!(b.gate.check.conviction().map(|it| it.witness), Some(A));
+    }
+
+    #[test]
+    fn fences_keep_their_bytes() {
+        let [mut a, mut d, _] = beside_two_copies();
+        let frame = a.gate.prefix_with_fences(D).unwrap();
+        d.gate.receive(Moment(0), A, frame.clone()).unwrap();
+        let stored = Bytes::from(d.gate.check.testimony().encode());
+        expect_test::expect_file!["../tests/fixtures/v8/fences.hex"]
+            .assert_eq(&format!("{frame:x}\n{stored:x}\n"));
     }
 
     #[test]

@@ -7,6 +7,7 @@
 //!   judges them.
 //! - **Without proof**, each replica counts only once both its peers have confirmed it, by a
 //!   [`StrictRejoin`]. The [`Gate`] has those peers *fence* off every other copy of the disk first.
+//!   Fences go on from node to node, so they reach a group's later members too.
 //! - **Neighbours** prove a disk old. Every frame carries a [`Stamp`], which its receiver keeps as
 //!   [`Testimony`]. The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the
 //!   stamps that the peer holds of it. One that cannot begins a new incarnation, in which no old replica votes.
@@ -16,6 +17,7 @@
 mod boots;
 mod cross_check;
 mod custody;
+mod fences;
 mod gate;
 mod message;
 mod rejoin;
@@ -27,7 +29,7 @@ mod testimony;
 pub use boots::{BootId, Boots, Stamp};
 pub use custody::{Condemned, Custody, CustodyError, Safeguards, Suspicion, check_format, condemn};
 pub use gate::Gate;
-pub use message::{LiveFrame, Message};
+pub use message::{FenceNews, LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};
 pub use rollback_check::{Conviction, Duplicate, PATIENCE_ROUNDS, RollbackCheck};
 pub use stamp_file::{LogEnd, Place, STAMP_FILE_BYTES, StampFiles};

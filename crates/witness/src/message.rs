@@ -6,6 +6,7 @@
 //! honoured   2, [check]
 //! query      3, check, node, incarnation: 8 bytes, boot: 8 bytes, predecessor: 8 bytes
 //! reply      4, check, node, stamp, other process: 1 byte
+//! fenced     5, the sender's own stamp, heard, through, count, fence * count, then the host's frame. From version 8
 //! check      session, restarts. In brackets: 0, or 1 and a check
 //! ```
 
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Incarnation, NodeId};
 
+use crate::fences::{Fence, FenceNo};
 use crate::{BootId, Stamp};
 
 const GREETING: u8 = 0;
@@ -20,6 +22,7 @@ const STAMPED: u8 = 1;
 const HONOURED: u8 = 2;
 const QUERY: u8 = 3;
 const REPLY: u8 = 4;
+const FENCED: u8 = 5;
 
 /// Names one cross-check of a peer, so that a late answer to another is not taken for new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,7 +50,7 @@ pub struct Greeting {
     pub stamp: Stamp,
     /// Set once the receiver has passed the sender's cross-check.
     pub passed: Option<CheckNo>,
-    /// The stamps of the receiver that other witnesses hold.
+    /// The stamps of the receiver that other witnesses hold, and its fences.
     pub relayed: Vec<(NodeId, Stamp)>,
 }
 
@@ -79,18 +82,40 @@ pub enum OtherProcess {
     Passed,
 }
 
+/// It goes with the host's frames, and not beside them, so that no frame arrives without its fences.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FenceNews {
+    /// The sender has the receiver's fences up to this one. Zero says nothing.
+    pub(crate) heard: FenceNo,
+    /// With `fences`, the receiver has the sender's up to this one.
+    pub(crate) through: FenceNo,
+    pub(crate) fences: Vec<Fence>,
+}
+
+impl FenceNews {
+    fn decode(input: &mut Decoder) -> Result<FenceNews, Malformed> {
+        let (heard, through) = (FenceNo(input.varint()?), FenceNo(input.varint()?));
+        let fences = (0..input.varint()?).map(|_| Fence::decode(input));
+        Ok(FenceNews { heard, through, fences: fences.collect::<Result<_, _>>()? })
+    }
+}
+
 /// All that travels on the live channel.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LiveFrame<'a> {
     Check(Message),
-    Stamped(Stamp, &'a [u8]),
+    Stamped(Stamp, FenceNews, &'a [u8]),
 }
 
 impl LiveFrame<'_> {
     pub fn decode(frame: &[u8]) -> Result<LiveFrame<'_>, Malformed> {
         let input = &mut Decoder(frame);
         let message = match input.byte()? {
-            STAMPED => return Ok(LiveFrame::Stamped(Stamp::decode(input)?, input.0)),
+            tag @ (STAMPED | FENCED) => {
+                let stamp = Stamp::decode(input)?;
+                let news = (tag == FENCED).then(|| FenceNews::decode(input)).transpose()?;
+                return Ok(LiveFrame::Stamped(stamp, news.unwrap_or_default(), input.0));
+            }
             GREETING => Message::Greeting(Greeting::decode(input)?),
             HONOURED => Message::Honoured(decode_optional(input)?),
             QUERY => Message::Query(Query {
@@ -112,6 +137,17 @@ pub(crate) fn stamped(stamp: Stamp) -> Bytes {
     let mut out = Vec::with_capacity(19);
     out.push(STAMPED);
     stamp.encode(&mut out);
+    out.into()
+}
+
+/// In place of that.
+pub(crate) fn fenced(stamp: Stamp, news: &FenceNews) -> Bytes {
+    let mut out = vec![FENCED];
+    stamp.encode(&mut out);
+    out.varint(news.heard.0);
+    out.varint(news.through.0);
+    out.varint(news.fences.len() as u64);
+    news.fences.iter().for_each(|fence| fence.encode(&mut out));
     out.into()
 }
 

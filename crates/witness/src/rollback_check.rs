@@ -11,7 +11,7 @@
 //! neighbour has greeted us or a second is up, so that two stale replicas cannot outrun a witness.
 //!
 //! A frame's stamp is held before the frame is acted on. So a leader that has counted a follower
-//! for an entry can always convict a disk that has lost it.
+//! for an entry can always convict a disk that has lost it. So are the [fences](crate::fences) that come with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +19,8 @@ use flotilla_types::{BatchNo, Incarnation, NodeId};
 
 use crate::boots::Marks;
 use crate::cross_check::CrossCheck;
-use crate::message::{CheckNo, Greeting, Message, OtherProcess, Query, Reply};
+use crate::fences::{Fence, FenceNo, Fences};
+use crate::message::{CheckNo, FenceNews, Greeting, Message, OtherProcess, Query, Reply};
 use crate::{BootId, Stamp, Testimony};
 
 /// How long a node waits for a witness. It is counted in rounds, so that a paused process does not
@@ -63,6 +64,8 @@ pub struct RollbackCheck {
     is_stale: bool,
     outbox: Vec<(NodeId, Message)>,
     conviction: Option<Conviction>,
+    /// This node's id, once the version in force has fences.
+    fences_as: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,6 +83,10 @@ struct Session {
     we_honoured: bool,
     /// The host has been told of the session.
     admitted: bool,
+    /// The peer has our fences up to this one.
+    fences_told: FenceNo,
+    /// We have the peer's up to this one, and have yet to say so. Otherwise zero.
+    fences_heard: FenceNo,
 }
 
 impl Session {
@@ -90,6 +97,12 @@ impl Session {
     /// Whether the peer has shown that it is neither an old copy nor a second one.
     fn is_trusted(&self) -> bool {
         self.peer_honoured.is_some() && self.peer_honoured == self.cross_check.passed()
+    }
+
+    /// The fences of the peer's own disk are left out, since a greeting shows it those.
+    fn untold<'a>(&self, peer: NodeId, fences: &'a Fences) -> impl Iterator<Item = &'a Fence> {
+        let disk = (peer, self.incarnation);
+        fences.after(self.fences_told).filter(move |it| (it.node, it.incarnation) != disk)
     }
 }
 
@@ -111,6 +124,7 @@ impl RollbackCheck {
             is_stale: false,
             outbox: Vec::new(),
             conviction: None,
+            fences_as: None,
         }
     }
 
@@ -136,6 +150,8 @@ impl RollbackCheck {
             peer_honoured: None,
             we_honoured: false,
             admitted: false,
+            fences_told: FenceNo(0),
+            fences_heard: FenceNo(0),
         };
         self.sessions.insert(peer, session);
     }
@@ -172,7 +188,62 @@ impl RollbackCheck {
     pub fn on_stamp(&mut self, peer: NodeId, stamp: Stamp) -> Option<Incarnation> {
         let session = self.hear(peer).filter(|session| session.is_trusted())?;
         let incarnation = session.incarnation;
+        if let Some(me) = self.fences_as.filter(|_| stamp.batch > BatchNo(0)) {
+            self.testimony.fences.raise(peer, incarnation, me, stamp);
+        }
         self.testimony.hold(peer, incarnation, stamp).then_some(incarnation)
+    }
+
+    /// Call once version 8 is in force.
+    pub fn keep_fences(&mut self, me: NodeId) {
+        if self.fences_as.replace(me).is_none() {
+            self.testimony.fence_all_stamps(me);
+        }
+    }
+
+    /// Takes what came with one of the host's frames. `me` is this node.
+    pub(crate) fn on_fences(&mut self, me: NodeId, peer: NodeId, news: FenceNews) {
+        let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.is_trusted()) else {
+            return;
+        };
+        session.fences_told = session.fences_told.max(news.heard);
+        session.fences_heard = session.fences_heard.max(news.through);
+        for fence in news.fences {
+            // Our map may be behind the peer's.
+            self.keep_fences(me);
+            // Any other process than the one that the fence names may be the copy that it shuts out.
+            let is_in_doubt = |it: &&mut Session| {
+                it.incarnation == fence.incarnation
+                    && it.cross_check.passed().is_some()
+                    && it.boot.is_some_and(|boot| boot.name() != fence.stamp.boot.name())
+            };
+            let subject = self.sessions.get_mut(&fence.node).filter(is_in_doubt);
+            if self.testimony.fences.learn(fence)
+                && let Some(subject) = subject
+            {
+                subject.cross_check.restart();
+                self.is_stale = true;
+            }
+        }
+    }
+
+    /// What must go with the host's next frame to `peer`. Fences go with each, until the peer says that it has them.
+    pub(crate) fn fences_for(&mut self, peer: NodeId) -> Option<FenceNews> {
+        let is_told = self.has_told_fences(peer);
+        let session = self.sessions.get_mut(&peer)?;
+        let (all, heard) = (&self.testimony.fences, std::mem::take(&mut session.fences_heard));
+        if is_told {
+            session.fences_told = all.newest();
+            return (heard > FenceNo(0)).then(|| FenceNews { heard, ..FenceNews::default() });
+        }
+        let fences = session.untold(peer, all).cloned().collect();
+        Some(FenceNews { heard, through: all.newest(), fences })
+    }
+
+    /// Until it has, nothing may go to `peer` on another channel, where it could pass the fences.
+    pub fn has_told_fences(&self, peer: NodeId) -> bool {
+        let all = &self.testimony.fences;
+        self.sessions.get(&peer).is_none_or(|it| it.untold(peer, all).next().is_none())
     }
 
     pub fn on_message(&mut self, peer: NodeId, message: Message) {
@@ -291,13 +362,16 @@ impl RollbackCheck {
     fn greet(&mut self) {
         for (&peer, session) in &mut self.sessions {
             if std::mem::take(&mut session.greeting_due) {
-                let greeting = Greeting {
+                let mut greeting = Greeting {
                     boot: self.boot,
                     predecessor: self.predecessor,
                     stamp: self.testimony.stamp_of(peer, session.incarnation),
                     passed: session.cross_check.passed(),
                     relayed: session.cross_check.stamps_to_relay(),
                 };
+                let fences = self.testimony.fences.of(peer, session.incarnation);
+                let shown = fences.filter(|_| greeting.passed.is_some());
+                greeting.relayed.extend(shown.map(|it| (it.witness, it.stamp)));
                 self.outbox.push((peer, Message::Greeting(greeting)));
             }
         }

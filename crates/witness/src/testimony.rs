@@ -1,10 +1,12 @@
-//! What a node can attest: its own boots, and the newest stamp that it has had from each peer.
+//! What a node can attest: its own boots, the newest stamp that it has had from each peer, and fences.
 //!
 //! It is kept in the shared log, as news that rides in batches, and whole in each checkpoint.
 //! Both have one format, and merging either of them twice changes nothing:
 //!
 //! ```text
-//! count, (a boot's first stamp) * count, then to the end: (node, incarnation: 8 bytes, stamp)*
+//! count, (a boot's first stamp) * count, then to the end any of:
+//!     node, incarnation: 8 bytes, stamp
+//!     0, which is no node's id, and a fence. From version 8
 //! ```
 
 use std::collections::BTreeMap;
@@ -12,16 +14,19 @@ use std::collections::BTreeMap;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Incarnation, NodeId};
 
+use crate::fences::{Fence, FenceNo, Fences};
 use crate::{BootId, Boots, Stamp};
 
 /// An incarnation can return after another, as when a node has once started without its mount.
 const INCARNATIONS_PER_NODE: usize = 4;
+const FENCE: NodeId = NodeId(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Testimony {
     pub(crate) boots: Boots,
     /// The incarnation that was heard from last comes last.
     stamps: BTreeMap<NodeId, Vec<(Incarnation, Stamp)>>,
+    pub(crate) fences: Fences,
 }
 
 impl Testimony {
@@ -52,11 +57,10 @@ impl Testimony {
             self.boots.begin(Stamp::decode(input)?);
         }
         while !input.is_empty() {
-            self.hold(
-                NodeId(input.varint32()?),
-                Incarnation(input.fixed()?),
-                Stamp::decode(input)?,
-            );
+            match NodeId(input.varint32()?) {
+                FENCE => self.fences.learn(Fence::decode(input)?),
+                node => self.hold(node, Incarnation(input.fixed()?), Stamp::decode(input)?),
+            };
         }
         Ok(())
     }
@@ -71,17 +75,30 @@ impl Testimony {
         self.boots = Boots::default();
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let stamps = self.stamps.iter().flat_map(|(&node, incarnations)| {
+    /// Before version 8 nothing says which stamps are fences, so each is taken for one. `me` is their witness.
+    pub(crate) fn fence_all_stamps(&mut self, me: NodeId) {
+        for (node, incarnation, stamp) in Vec::from_iter(self.stamps()) {
+            if self.fences.of(node, incarnation).next().is_none() {
+                self.fences.raise(node, incarnation, me, stamp);
+            }
+        }
+    }
+
+    fn stamps(&self) -> impl Iterator<Item = (NodeId, Incarnation, Stamp)> {
+        self.stamps.iter().flat_map(|(&node, incarnations)| {
             incarnations.iter().map(move |&(incarnation, stamp)| (node, incarnation, stamp))
-        });
-        encode(self.boots.firsts(), stamps)
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self.boots.firsts(), self.stamps(), self.fences.after(FenceNo(0)))
     }
 }
 
-pub(crate) fn encode(
+pub(crate) fn encode<'a>(
     boots: &[Stamp],
     stamps: impl Iterator<Item = (NodeId, Incarnation, Stamp)>,
+    fences: impl Iterator<Item = &'a Fence>,
 ) -> Vec<u8> {
     let mut out = Vec::with_capacity(64);
     out.varint(boots.len() as u64);
@@ -90,6 +107,10 @@ pub(crate) fn encode(
         out.varint(node.0.into());
         out.fixed(incarnation.0);
         stamp.encode(&mut out);
+    }
+    for fence in fences {
+        out.varint(FENCE.0.into());
+        fence.encode(&mut out);
     }
     out
 }

@@ -23,7 +23,7 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
     if channel == Channel::Live {
         input = match LiveFrame::decode(payload)? {
             LiveFrame::Check(message) => return Ok(vec![format!("{message:?}")]),
-            LiveFrame::Stamped(_, frame) => Decoder(frame),
+            LiveFrame::Stamped(_, _, frame) => Decoder(frame),
         };
         let header = LiveHeader::decode(&mut input)?;
         let health = header.heartbeat.health;

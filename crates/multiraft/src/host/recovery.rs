@@ -221,7 +221,8 @@ impl Recovery {
         let view = rows.in_front_of(self.view);
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
         let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
-        let mut gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
+        let mut gate =
+            Gate::new(self.me.node, self.testimony, boot, last, suspect_after, now.moment);
         gate.check.predecessor = self.predecessor.unwrap_or_default();
         if self.suspicion.is_some() {
             gate.raise_fence();

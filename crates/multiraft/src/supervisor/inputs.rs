@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Shard, SlotRange, View};
-use flotilla_types::{Now, ShardId};
+use flotilla_types::{FormatVersion, Now, ShardId};
 
 use super::Supervisor;
 use super::errands::Errand;
@@ -182,6 +182,9 @@ impl Supervisor {
         let is_far = |&node: &_| map.role(node).is_far && !map.role(self.me.node).is_far;
         self.peers.set_far(map.nodes().iter().map(|node| node.id).filter(is_far));
         self.checkpointer.format = map.format();
+        if map.format() >= FormatVersion::V8 {
+            self.gate.check.keep_fences(self.me.node);
+        }
         self.needs_review |= self.map.as_ref().is_none_or(|known| !map.only_settles(known));
         self.map = Some(map);
         self.neighbour_search.is_due = true;

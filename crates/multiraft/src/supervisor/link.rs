@@ -19,6 +19,8 @@ use crate::format::parts::Parts;
 const RESYNC_GAP: Duration = Duration::from_millis(250);
 /// Of messages that wait for a hung disk. More are dropped, and repaired by a resync.
 const MAX_HELD_BYTES: usize = 16 << 20;
+/// For the header, and for the gate's fences, which take under 80 bytes for each disk that the cluster has had.
+const ROOM_BEFORE_SECTIONS: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Link {
@@ -132,7 +134,7 @@ impl Link {
         }
         self.hurry();
         let mut sections = std::mem::take(&mut self.outgoing);
-        if sections.len() > MAX_FRAME_BYTES - 1024 {
+        if sections.len() > MAX_FRAME_BYTES - ROOM_BEFORE_SECTIONS {
             sections = Parts::default();
             self.resync();
         }

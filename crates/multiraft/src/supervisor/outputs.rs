@@ -235,7 +235,9 @@ impl Supervisor {
             }
             feed.begin_moves(peer, now, node.budget, reach.desks, config);
             let send = |parts| out.frames.push(Frame::new(peer, Channel::Bulk, parts));
-            feed.stream.take_frames(now, send);
+            if self.gate.check.has_told_fences(peer) {
+                feed.stream.take_frames(now, send);
+            }
         }
         let feeds = self.sessions.iter_mut();
         let scans =
@@ -314,7 +316,9 @@ impl Supervisor {
                 session.link.take_frame(now.moment, quiet_since, hears, heartbeat, settled)
                 && !is_mute
             {
-                let stamp = stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone();
+                let stamp = self.gate.prefix_with_fences(peer).unwrap_or_else(|| {
+                    stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone()
+                });
                 let parts = [stamp].into_iter().chain(frame).collect();
                 let is_watched = session.pieces.take_watched();
                 out.frames.push(Frame {

@@ -2,6 +2,7 @@
 
 use flotilla_types::{NodeId, ShardId};
 
+use crate::control::Change;
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
 use crate::disks::Restore;
@@ -61,6 +62,44 @@ impl Sim {
         }
         self.run_up_to(secs(4));
         self.heal(&clone);
+    }
+
+    /// B moves to a copy of its disk. C's replica is then replaced by one that may never meet that copy, and
+    /// is away while A and B commit. A stops, and B starts from the original.
+    pub(super) fn return_to_an_original(&mut self, _: NodeId) {
+        let Some((shard, [a, b, c])) = self.healthy_group() else { return };
+        let original = self.move_to_a_copy(b);
+        if !self.run_until(ms(100), secs(5), |sim| !sim.machines[b].data.suspected) {
+            return;
+        }
+        let apart = if self.dice.chance(0.5) {
+            let apart = self.inject(Fault::partition(&[b], &[c]));
+            self.wipe_disk(c);
+            apart
+        } else {
+            let apart = self.inject(Fault::Kill(b));
+            if self.machines.nodes.len() < 9 {
+                self.change(Change::Join);
+            }
+            self.change(Change::Leave(c));
+            apart
+        };
+        self.run_for(secs(8));
+        self.note_rebuilt();
+        let mut later = self.map.replicas(shard).to_vec();
+        later.retain(|node| ![a, b].contains(node));
+        let absences = Vec::from_iter(later.into_iter().map(|node| self.inject(Fault::Kill(node))));
+        self.heal(&apart);
+        self.burst(20, secs(3));
+        self.run_for(secs(3));
+        if self.can_lose_a_disk() {
+            self.crash(a);
+            let stop = self.move_back(original);
+            self.heal(&stop);
+        }
+        absences.iter().for_each(|absence| self.heal(absence));
+        self.burst(20, secs(3));
+        self.run_for(secs(3));
     }
 
     /// Heals every fault. Returns a busy shard and its three nodes, in any order, if all is then well.

@@ -21,6 +21,7 @@ mod log_only;
 mod loops;
 mod max_ages;
 mod membership;
+mod moved_disks;
 mod moved_shards;
 mod numbers;
 mod open_outages;

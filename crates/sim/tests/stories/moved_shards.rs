@@ -1,7 +1,7 @@
 //! A disk that goes back to before its shard moved, and so knows the wrong peers.
 
-use flotilla_sim::{Change, Fault, Restore, Seed, Shape, Sim, ms, secs};
-use flotilla_types::{AwaitedPeer, NodeId};
+use flotilla_sim::{Change, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{AwaitedPeer, FormatVersion, NodeId};
 
 use crate::disks::bounce;
 use crate::{ROOM, append, cast, each_seed, tell};
@@ -115,7 +115,17 @@ fn add_a_spare(sim: &mut Sim) -> NodeId {
 /// L has never heard from B, so it takes B for a voter that has yet to be made, and holds no stamp of it.
 #[test]
 fn an_image_from_when_a_node_was_a_spare_makes_no_majority_with_a_deposed_leader() {
-    let mut shape = Shape::plain(3, 1);
+    a_spares_image_meets_a_deposed_leader(FormatVersion::V7);
+}
+
+/// A has told L of B's fence.
+#[test]
+fn an_image_from_when_a_node_was_a_spare_is_convicted_by_a_leader_that_never_met_it() {
+    a_spares_image_meets_a_deposed_leader(FormatVersion::newest());
+}
+
+fn a_spares_image_meets_a_deposed_leader(format: FormatVersion) {
+    let mut shape = Shape { format, ..Shape::plain(3, 1) };
     shape.config.suspect_after = secs(3);
     for restarts in [false, true] {
         each_seed(shape.clone(), |sim| {
@@ -149,7 +159,11 @@ fn an_image_from_when_a_node_was_a_spare_makes_no_majority_with_a_deposed_leader
             sim.release_maps();
             [apart, pause].iter().for_each(|fault| sim.heal(fault));
             let is_born = |sim: &mut Sim| sim.host(b).unwrap().shard_report(ROOM).is_some();
-            assert!(sim.run_until(ms(1), secs(5), is_born));
+            let is_convicted = |sim: &mut Sim| sim.coverage().count(Rare::Convicted) == 1;
+            assert!(match format {
+                FormatVersion::V7 => sim.run_until(ms(1), secs(5), is_born),
+                _ => sim.run_until(ms(1), secs(5), is_convicted),
+            });
             sim.run_for(ms(200));
             if restarts {
                 bounce(sim, Fault::Kill(b));

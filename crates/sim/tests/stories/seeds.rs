@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use flotilla_known_issue::known_issue;
 use flotilla_sim::{
-    CROWDED_SEEDS, Detail, FEEDING_SEEDS, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS,
+    CROWDED_SEEDS, Detail, FEEDING_SEEDS, FIRST_EDITING_SEED, FIRST_SEED_WITH_LOOPS, MOVING_SEEDS,
     REDATING_SEEDS, SEEDS_WITH_PIECES, SEEDS_WITH_REGIONS, Seed, UPGRADING_SEEDS, run_seed,
     run_seed_with_output,
 };
@@ -25,12 +25,18 @@ fn no_seed_breaks_a_promise_beside_a_standby_region() {
     run_seeds(SEEDS_WITH_REGIONS.start..SEEDS_WITH_REGIONS.start + 100);
 }
 
+#[test]
+fn no_seed_breaks_a_promise_when_a_node_goes_back_to_the_original_of_its_disk() {
+    run_seeds(MOVING_SEEDS.start..MOVING_SEEDS.start + 40);
+}
+
 /// `make quick` runs this one.
 #[test]
 fn a_few_seeds_of_each_family_break_no_promise() {
     let families = [
         CROWDED_SEEDS,
         FEEDING_SEEDS,
+        MOVING_SEEDS,
         REDATING_SEEDS,
         SEEDS_WITH_PIECES,
         SEEDS_WITH_REGIONS,

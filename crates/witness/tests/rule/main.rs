@@ -5,8 +5,9 @@
 //! count two followers before its own sync. Processes are killed, and machines lose power. Images
 //! are taken at any moment, and are later booted in place of the machine, put under the running
 //! machine as a volume, or booted as a clone beside the original. It fails if two different values
-//! are acknowledged. An image may also be from before the group grew, or moved to that machine. It has
-//! no other changes of membership, and no reads, log-only voters or emptied disks, and a conviction only refuses the link.
+//! are acknowledged. An image may also be from before the group grew, or moved to that machine. Or it is
+//! the original of a moved disk, which its stamp still proves, and the other voters may be replaced. The model has
+//! no reads, log-only voters or emptied disks, and a conviction only refuses the link.
 
 mod search;
 mod state;
@@ -22,6 +23,7 @@ const ONE_IMAGE: World = World {
     images: &[0],
     seat_in_images: Seat::OneOfThree,
     clones: true,
+    replacements: 0,
     restarts: 0,
     excuses_no_copy: false,
 };
@@ -74,6 +76,13 @@ fn an_image_from_before_a_move_or_growth_loses_a_write_only_if_no_witness_is_nee
         assert_holds(world);
         assert!(World { variant, ..world }.search().1.is_some(), "{variant:?} holds");
     }
+}
+
+#[test]
+fn the_original_of_a_moved_disk_loses_a_write_only_if_later_members_lack_its_fence() {
+    let world = World { clones: false, replacements: 2, ..ONE_IMAGE };
+    assert_holds(world);
+    assert!(World { variant: AFenceStaysWithItsWitnesses, ..world }.search().1.is_some());
 }
 
 #[test]

@@ -14,6 +14,7 @@ pub enum Variant {
     RevertedWithItsMemory,
     TrustsAVoterThatASnapshotMakes,
     ConfirmsAnOnlyVoter,
+    AFenceStaysWithItsWitnesses,
 }
 
 /// What a disk says of its machine's place in the group.
@@ -35,6 +36,8 @@ pub struct World {
     /// Any other seat makes them images from before all that the model does.
     pub seat_in_images: Seat,
     pub clones: bool,
+    /// An image may be an original that stays beside its stamp, and its machine's peers may be replaced so many times.
+    pub replacements: u8,
     pub restarts: u8,
     /// A loss is tolerated once no disk in use holds the acknowledged value.
     pub excuses_no_copy: bool,
@@ -101,6 +104,7 @@ pub struct State {
     pub has_clone: bool,
     pub images: [Image; 2],
     pub restarts: u8,
+    pub replacements: u8,
     pub starts: u8,
     pub values: u8,
     pub acknowledged: u8,
@@ -123,4 +127,7 @@ pub enum Step {
     RollBackMachine(usize),
     RollBackVolume(usize),
     BootClone(usize),
+    MoveToACopy(usize),
+    MoveBack(usize),
+    Replace { leader: usize, peer: usize },
 }

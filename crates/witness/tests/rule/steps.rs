@@ -218,6 +218,48 @@ impl World {
                 }
                 s.images[i] = Image::Taken { copy, behind: is_earlier.into() };
             }
+            Step::MoveToACopy(i) => {
+                matches!(s.images[i], Image::Untaken).then_some(())?;
+                let m = self.images[i];
+                s.images[i] = Image::Taken { copy: s.machines[m], behind: 0 };
+                self.start(s, m, false);
+            }
+            Step::MoveBack(i) => {
+                let Image::Taken { copy, .. } = std::mem::replace(&mut s.images[i], Image::Used)
+                else {
+                    return None;
+                };
+                s.machines[self.images[i]] = copy;
+                self.start(s, self.images[i], copy.has_stamp);
+            }
+            // The two commit the change without the third. The newcomer takes over the peer's place in Raft,
+            // and knows of other disks only what the leader tells it.
+            Step::Replace { leader, peer } => {
+                let Machine { disk, role: Leader { .. }, .. } = s.machines[leader] else {
+                    return None;
+                };
+                s.replacements += 1;
+                let is_in_step = s.machines[peer].role == Follower
+                    && s.machines[peer].disk.term == disk.term
+                    && self.meet(s, leader, peer);
+                (s.replacements <= self.replacements && is_in_step).then_some(())?;
+                let mut confirmed = disk.confirmed;
+                confirmed[id(leader)] = disk.start;
+                if self.variant == AFenceStaysWithItsWitnesses {
+                    confirmed = Default::default();
+                }
+                let disk = Disk { starts: 0, start: 0, confirmed, ..s.machines[peer].disk };
+                s.machines[peer] = Machine { disk, role: Follower, has_stamp: true };
+                self.sync(s, leader, |disk| disk.confirmed[id(peer)] = 0);
+                // An asker learns of the newcomer from the leader's report, and must ask it too.
+                for asker in &mut s.machines {
+                    if let Asking { linked, reported, .. } = &mut asker.role
+                        && *reported & bit(leader) == 0
+                    {
+                        (*linked, *reported) = (*linked & !bit(peer), 0);
+                    }
+                }
+            }
             Step::RollBackMachine(i) | Step::RollBackVolume(i) | Step::BootClone(i) => {
                 let Image::Taken { copy, behind } =
                     std::mem::replace(&mut s.images[i], Image::Used)
@@ -273,6 +315,14 @@ impl World {
                     ]);
                 }
             }
+        }
+        if self.replacements > 0 {
+            steps.extend([Step::MoveToACopy(0), Step::MoveBack(0)]);
+            for peer in 1..3 {
+                let leaders = (0..3).filter(|&leader| leader != peer);
+                steps.extend(leaders.map(|leader| Step::Replace { leader, peer }));
+            }
+            return steps;
         }
         for i in 0..self.images.len() {
             steps.extend([
