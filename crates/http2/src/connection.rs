@@ -34,6 +34,8 @@ const PING_AT_TICK: u32 = 4;
 const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
 /// A shorter read may be only a ping, and must not hide that its call cannot answer.
 const SIGN_OF_LIFE_BYTES: usize = 256;
+/// How long a client has to hang up, once it has been sent all.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// Serves one connection in a task of its own.
 pub async fn serve(
@@ -56,6 +58,8 @@ pub struct Connection<S: Service, C> {
     held: Held,
     /// TLS may hold back what it was given.
     is_flushed: bool,
+    /// Our side of the socket has been shut. `tick` then says when to stop waiting for the client's.
+    is_shut: bool,
     silent_ticks: u32,
     read_at: Instant,
     /// The first read since anything was written.
@@ -85,6 +89,7 @@ impl<S: Service, C: Future<Output = ()>> Connection<S, C> {
             session,
             held: Held::default(),
             is_flushed: true,
+            is_shut: false,
             silent_ticks: 0,
             read_at: Instant::now(),
             unanswered_since: None,
@@ -135,6 +140,9 @@ impl<S: Service, C: Future<Output = ()>> Connection<S, C> {
         socket: &mut impl Socket,
         shared: &mut S::Shared,
     ) -> Poll<io::Result<()>> {
+        if self.is_shut {
+            return self.linger(context, socket).map(Ok);
+        }
         // Until Tokio has fired the timer, it has not looked at the socket either.
         if let Some(timer) = self.due_back.take_if(|it| it.is_elapsed()) {
             self.reading_since.get_or_insert(timer.deadline());
@@ -169,7 +177,9 @@ impl<S: Service, C: Future<Output = ()>> Connection<S, C> {
                 && self.session.is_finished()
                 && socket.poll_shutdown(context)?.is_ready()
             {
-                return Poll::Ready(Ok(()));
+                self.is_shut = true;
+                self.tick.as_mut().reset(Instant::now() + LINGER);
+                return self.linger(context, socket).map(Ok);
             }
 
             let can_read = self.may_read(context)? && (read.is_ready() || was_behind);
@@ -193,6 +203,21 @@ impl<S: Service, C: Future<Output = ()>> Connection<S, C> {
             }
         }
         // A task that woke itself would run again before Tokio had looked at the other sockets.
+        _ = pin!(tokio::task::yield_now()).poll(context);
+        Poll::Pending
+    }
+
+    /// A frame that came to a closed socket would be answered by a reset, which discards any replies that the
+    /// client has yet to read. A proxy then has those calls made again.
+    fn linger(&mut self, context: &mut Context, socket: &mut impl Socket) -> Poll<()> {
+        if self.tick.as_mut().poll(context).is_ready() {
+            return Poll::Ready(());
+        }
+        for _ in 0..ROUNDS_PER_POLL {
+            if let Ok([]) | Err(_) = ready!(socket.poll_take(context)) {
+                return Poll::Ready(());
+            }
+        }
         _ = pin!(tokio::task::yield_now()).poll(context);
         Poll::Pending
     }

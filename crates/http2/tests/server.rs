@@ -498,6 +498,18 @@ impl AsyncWrite for NeverShut {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_closing_server_takes_late_frames_for_a_while_so_that_no_reset_discards_its_replies() {
+    let (mut client, server) = start(1 << 20);
+    server.closing.notify_one();
+    sleep(Duration::from_secs(1)).await;
+    client.write_all(&[OPENING, &frame(6, 1, 0, b"farewell")].concat()).await.unwrap();
+    client.read_to_end(&mut Vec::new()).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    client.write_all(&frame(6, 0, 0, b"too late")).await.expect("the socket has been closed");
+    timeout(Duration::from_secs(2), server.task).await.expect("it is stuck").unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_cannot_keep_a_closing_connection_for_ever() {
     let ((mut client, reader), (_heard, writer)) = (tokio::io::duplex(99), tokio::io::duplex(999));
     let socket = tokio::io::join(reader, NeverShut(writer));
