@@ -56,9 +56,27 @@ impl FromRequest<Arc<Gateway>> for Call {
                 return Err(failure);
             }
         };
+        if !head.method.is_safe()
+            && let Err(failure) = refuse_conditions(&head.headers)
+        {
+            discard(body.into_data_stream()).await;
+            return Err(failure);
+        }
         let activity: Arc<Activity> = head.extensions.remove().expect("the server adds it");
         let caller = Caller { gateway: gateway.clone(), session, open: activity.open(), charge };
         Ok(Call { caller, uri: head.uri, headers: head.headers, body })
+    }
+}
+
+/// No write is guarded by HTTP's own conditions, such as `If-Match`. One that ignored them would go ahead unguarded.
+fn refuse_conditions(headers: &HeaderMap) -> Result<(), Failure> {
+    // HTTP defines these two for reads alone, and has a write ignore them.
+    let is_for_reads = |name| [header::IF_MODIFIED_SINCE, header::IF_RANGE].contains(name);
+    match headers.keys().find(|&name| name.as_str().starts_with("if-") && !is_for_reads(name)) {
+        Some(name) => Err(Failure::invalid(format!(
+            "a write takes no {name} header; guard a key with `?if_version=`, or use a batch"
+        ))),
+        None => Ok(()),
     }
 }
 

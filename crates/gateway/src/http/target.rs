@@ -40,6 +40,16 @@ impl Params<'_> {
         parsed.transpose().map_err(invalid)
     }
 
+    /// For a route that passes over parameters which it does not know, and has no guards.
+    pub fn refuse_guards(&self) -> Result<(), Failure> {
+        let is_guard =
+            |name: &&str| matches!(decode(name)[..], [b'i', b'f', b'_' | b'-' | b'A'..=b'Z', ..]);
+        match self.pairs().map(|pair| pair.0).find(is_guard) {
+            Some(name) => Err(Failure::invalid(format!("a stream takes no `{name}`; use a batch"))),
+            None => Ok(()),
+        }
+    }
+
     /// So that a misspelt guard does not leave a write unguarded.
     pub fn allow_only(&self, names: &[&str]) -> Result<(), Failure> {
         match self.pairs().find(|(name, _)| !names.contains(name)) {

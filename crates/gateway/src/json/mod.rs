@@ -21,6 +21,13 @@ async fn write(
     mutations: Vec<Mutation>,
     describe: fn(&Written) -> Value,
 ) -> Result<Response, Failure> {
+    if let Some(name) =
+        ["producer-id", "stream-seq"].into_iter().find(|&it| call.headers.contains_key(it))
+    {
+        let why =
+            format!("only a stream takes the header {name}; to write once, give a `request_id`");
+        return Err(Failure::invalid(why));
+    }
     call.caller.hold(MUTATION_BYTES * (guards.len() + mutations.len()))?;
     let given = Params(&call.uri).parsed("request_id")?;
     let id = given.unwrap_or_else(RequestId::generate);

@@ -80,6 +80,7 @@ struct Stream {
 
 impl Stream {
     fn of(call: &Call) -> Result<Stream, Failure> {
+        Params(&call.uri).refuse_guards()?;
         if Params(&call.uri).bytes("request_id")?.is_some() {
             let why =
                 "a stream takes no `request_id`; to append once, send Producer-Id, -Epoch and -Seq";

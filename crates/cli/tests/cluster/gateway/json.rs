@@ -95,3 +95,33 @@ async fn a_gateways_write_without_a_majority_names_an_id_under_which_a_retry_tak
         format!("POST batch/room?request_id={}", failed.json()["request_id"].as_str().unwrap());
     assert_eq!(other.send(&retry, &[], step).await.is(200).json()["effects"][0]["counter"], 1);
 }
+
+#[tokio::test]
+async fn a_guard_that_a_gateways_write_cannot_honour_is_refused() {
+    let cluster = Cluster::start().await;
+    let gateway = Gateway::start(&cluster, "").await;
+    gateway.send("PUT stream/room/log", &[super::JSON], "1").await.is(201);
+    let (value, step) = (r#"{"value": "x"}"#, r#"[{"op": "drop-partition"}]"#);
+    let on_streams = ["PUT stream/room/new", "POST stream/room/log", "DELETE stream/room/log"];
+    let others =
+        [("PUT key/room/key", value), ("DELETE key/room/key", ""), ("POST batch/room", step)];
+    for (line, body) in on_streams.map(|line| (line, "2")).into_iter().chain(others) {
+        for header in ["if-match: \"7\"", "if-none-match: *", "if-unmodified-since: 0"] {
+            gateway
+                .send(line, &[super::JSON, header], body)
+                .await
+                .fails(400, "a write takes no if-");
+        }
+    }
+    for line in on_streams {
+        for guard in ["if_version=7", "if_absent", "ifVersion=7"] {
+            let guarded = format!("{line}?{guard}");
+            gateway.send(&guarded, &[super::JSON], "2").await.fails(400, "a stream takes no");
+        }
+    }
+    for (line, body) in others {
+        gateway.send(line, &["producer-id: ann"], body).await.fails(400, "only a stream");
+    }
+    assert_eq!(gateway.get("stream/room/log?other=1").await.is(200).body, "[1]");
+    gateway.get("key/room/key").await.is(404);
+}
