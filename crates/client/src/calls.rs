@@ -147,11 +147,23 @@ pub struct Calls<T> {
     serial: u64,
     bytes: usize,
     probes: usize,
+    /// Whether the caller with this token has stopped waiting. Its call is then never sent again.
+    pub has_left: fn(&T) -> bool,
+    /// A call has been kept back for that reason, and has yet to be removed.
+    pub awaits_sweep: bool,
 }
 
 impl<T> Calls<T> {
     pub fn new() -> Calls<T> {
-        Calls { by_shard: Vec::new(), slots: Slab::new(), serial: 0, bytes: 0, probes: 0 }
+        Calls {
+            by_shard: Vec::new(),
+            slots: Slab::new(),
+            serial: 0,
+            bytes: 0,
+            probes: 0,
+            has_left: |_| false,
+            awaits_sweep: false,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -187,6 +199,14 @@ impl<T> Calls<T> {
     pub fn get(&mut self, tag: Tag) -> Option<&mut Call<T>> {
         let (current, call) = self.slots.get_mut(tag.slot())?;
         (*current == tag).then_some(call)
+    }
+
+    /// For a call that is about to be sent. `None` if it has finished, or its caller has left.
+    pub fn wanted(&mut self, tag: Tag) -> Option<&mut Call<T>> {
+        let (current, call) = self.slots.get_mut(tag.slot())?;
+        let is_forsaken = *current == tag && call.token.as_ref().is_some_and(self.has_left);
+        self.awaits_sweep |= is_forsaken;
+        (*current == tag && !is_forsaken).then_some(call)
     }
 
     /// By the time of its reply, a call has usually left the cache.

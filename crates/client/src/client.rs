@@ -31,7 +31,7 @@ const MOST_NEW_IDS: usize = 3;
 ///
 /// The methods for single writes make their own request ids. To retry a write whose outcome is
 /// unknown, or to learn who acknowledged it, use [`write`](Self::write). Dropping a write's future
-/// leaves its outcome unknown.
+/// leaves its outcome unknown, and it is not sent after that.
 #[derive(Clone, Debug)]
 pub struct Client {
     pub(crate) options: Arc<Options>,
@@ -68,6 +68,7 @@ impl Client {
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
         let mut pipeline = Pipeline::new(routes, options);
         pipeline.tells_details = true;
+        pipeline.drop_calls_if(Caller::is_closed);
         let known = pipeline.nodes().known.clone();
         tokio::spawn(serve(pipeline, queue));
         Client {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
@@ -14,7 +15,10 @@ use tokio::sync::mpsc;
 
 use crate::{Client, Key, Subscriptions};
 
+/// What a handle may leave unread. It is the first while all of a client's have less than the last, and otherwise the second.
 const UNREAD_BYTES: usize = 4 << 20;
+const LEAST_UNREAD_BYTES: usize = 256 << 10;
+const ALL_UNREAD_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -57,7 +61,8 @@ pub struct Subscriber {
 
 impl Subscriber {
     pub(crate) fn new(hub: Hub, wanted: Subscription) -> Subscriber {
-        Subscriber { hub, unbegun: Some(wanted.into()), inbox: Inbox::default() }
+        let unread = Unread { all_bytes: hub.unread_bytes.clone(), ..Unread::default() };
+        Subscriber { hub, unbegun: Some(wanted.into()), inbox: Inbox(Mutex::new(unread).into()) }
     }
 
     /// Waits for the next event, which is never [`Event::Ended`]. It fails as [`Follower::next`] does.
@@ -78,17 +83,17 @@ impl Subscriber {
         let command = match self.unbegun.take() {
             Some(wanted) => Command::Add(wanted, self.inbox.clone()),
             None if std::mem::take(&mut unread.is_paused) => Command::Resume(self.inbox.clone()),
-            None if self.hub.0.is_closed() => return Poll::Ready(Err(shut_down())),
+            None if self.hub.commands.is_closed() => return Poll::Ready(Err(shut_down())),
             None => return Poll::Pending,
         };
-        self.hub.0.send(command).map_or(Poll::Ready(Err(shut_down())), |()| Poll::Pending)
+        self.hub.commands.send(command).map_or(Poll::Ready(Err(shut_down())), |()| Poll::Pending)
     }
 }
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
         if self.unbegun.is_none() {
-            _ = self.hub.0.send(Command::Remove(self.inbox.clone()));
+            _ = self.hub.commands.send(Command::Remove(self.inbox.clone()));
         }
     }
 }
@@ -97,13 +102,15 @@ fn shut_down() -> Error {
     Error::Invalid("the client's runtime has shut down".into())
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Inbox(Arc<Mutex<Unread>>);
 
 #[derive(Default)]
 struct Unread {
     events: VecDeque<Event>,
     bytes: usize,
+    /// Those of all the client's handles.
+    all_bytes: Arc<AtomicUsize>,
     waker: Option<Waker>,
     is_paused: bool,
     /// A prefix's state is taken whole, since after a pause it would begin again.
@@ -123,7 +130,9 @@ impl Inbox {
     /// Returns whether it had room.
     fn push(&self, event: Event) -> bool {
         let (mut unread, has_ended) = (self.lock(), matches!(event, Event::Ended(_)));
-        let has_room = unread.bytes < UNREAD_BYTES || unread.takes_state;
+        let has_room = unread.bytes < LEAST_UNREAD_BYTES
+            || unread.takes_state
+            || unread.bytes < UNREAD_BYTES && unread.all_bytes.load(Relaxed) < ALL_UNREAD_BYTES;
         match event {
             Event::Reset => unread.takes_state = has_room,
             Event::CaughtUp { .. } | Event::Ended(_) => unread.takes_state = false,
@@ -131,7 +140,8 @@ impl Inbox {
         }
         unread.is_paused = has_ended || !has_room;
         if has_room || has_ended {
-            unread.bytes += size_of::<Event>() + event.bytes();
+            unread.bytes += weight(&event);
+            unread.all_bytes.fetch_add(weight(&event), Relaxed);
             if unread.events.is_empty() {
                 unread.events.reserve_exact(1);
             }
@@ -147,12 +157,17 @@ impl Inbox {
 impl Unread {
     fn pop(&mut self) -> Option<Event> {
         let event = self.events.pop_front()?;
-        self.bytes -= size_of::<Event>() + event.bytes();
+        self.bytes -= weight(&event);
+        self.all_bytes.fetch_sub(weight(&event), Relaxed);
         if self.events.is_empty() {
             self.events = VecDeque::new();
         }
         Some(event)
     }
+}
+
+fn weight(event: &Event) -> usize {
+    size_of::<Event>() + event.bytes()
 }
 
 /// An event that is left unread would otherwise pin the whole message that it came in.
@@ -176,14 +191,17 @@ enum Command {
 
 /// The way to the task, which runs until the last is dropped.
 #[derive(Clone, Debug)]
-pub(crate) struct Hub(mpsc::UnboundedSender<Command>);
+pub(crate) struct Hub {
+    commands: mpsc::UnboundedSender<Command>,
+    unread_bytes: Arc<AtomicUsize>,
+}
 
 impl Hub {
     /// `client` must not hold the hub.
     pub fn start(client: Client, runtime: &tokio::runtime::Handle) -> Hub {
         let (commands, queue) = mpsc::unbounded_channel();
         runtime.spawn(async move { serve(client.subscriptions(), queue).await });
-        Hub(commands)
+        Hub { commands, unread_bytes: Arc::default() }
     }
 }
 
@@ -200,9 +218,35 @@ async fn serve(mut all: Subscriptions<Inbox>, mut queue: mpsc::UnboundedReceiver
                     inbox.lock().key = Some(all.add(*wanted, inbox.clone()))
                 }
                 Command::Resume(inbox) => all.resume(inbox.key()),
-                Command::Remove(inbox) => drop(all.remove(inbox.key())),
+                Command::Remove(inbox) => {
+                    all.remove(inbox.key());
+                    let unread = inbox.lock();
+                    unread.all_bytes.fetch_sub(unread.bytes, Relaxed);
+                }
             }
         }
         tokio::task::consume_budget().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handles_that_are_not_read_share_one_budget() {
+        let hub = Hub { commands: mpsc::unbounded_channel().0, unread_bytes: Arc::default() };
+        let event = || Event::Absent(vec![0; 16 << 10].into());
+        let mut handles = Vec::new();
+        for _ in 0..100 {
+            let handle = Subscriber::new(hub.clone(), Subscription::key("room", "key"));
+            while handle.inbox.push(event()) {}
+            assert!(handle.inbox.lock().bytes >= LEAST_UNREAD_BYTES);
+            handles.push(handle);
+        }
+        let held: usize = handles.iter().map(|it| it.inbox.lock().bytes).sum();
+        assert!(held < ALL_UNREAD_BYTES + 100 * (LEAST_UNREAD_BYTES + weight(&event())), "{held}");
+        handles.iter().for_each(|it| while it.inbox.lock().pop().is_some() {});
+        assert_eq!(hub.unread_bytes.load(Relaxed), 0);
     }
 }

@@ -61,7 +61,7 @@ pub use flotilla_types::{
     WallTime, Write, Written, feed,
 };
 pub use follow::{Followed, Follower, Subscriber};
-pub use many::ManyReads;
+pub use many::ManyCalls;
 pub use options::Options;
 pub use pipeline::{Completion, Pipeline};
 pub use routes::{ConnectError, Routes};

@@ -5,7 +5,7 @@ use flotilla_types::{Answer, Error, LogPage, LogRange, NamePage, Query, ScanPage
 use futures::StreamExt;
 
 use crate::client::mismatch;
-use crate::{Client, ManyReads};
+use crate::{Client, ManyCalls};
 
 impl Client {
     /// As [`scan`](Self::scan), from the last key to the first. The page's `next` is the next one's `end`.
@@ -45,7 +45,7 @@ impl Client {
         &self,
         queries: impl IntoIterator<Item = Query>,
     ) -> Vec<Result<Answer, Error>> {
-        let many = &ManyReads::new(self);
+        let many = &ManyCalls::new(self);
         let read = |(index, query): (usize, Query)| async move {
             (index, many.read(query.token(), || self.answer(query.clone())).await)
         };

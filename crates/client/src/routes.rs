@@ -238,7 +238,7 @@ async fn first_to_answer(
 ) -> Result<(Sighting, Routes), (String, bool)> {
     let (began, [least, most]) = (Instant::now(), RETRY_PAUSES);
     let ask = async |addr: &str| {
-        let reply = fetch_twice(addr, options).await?;
+        let reply = fetch_past_strangers(addr, options).await?;
         let sighting = Sighting::of(addr, &reply);
         let routes =
             Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))?;
@@ -272,6 +272,21 @@ async fn first_to_answer(
     let cause =
         if causes.is_empty() { why_silent(&addrs[0]) } else { causes.join("; and elsewhere: ") };
     Err((cause, is_unauthenticated))
+}
+
+/// A refusal of the caller's name or credentials speaks for only one address of a host name.
+async fn fetch_past_strangers(seed: &str, options: &Options) -> Result<RoutesReply, Status> {
+    let refusal = match fetch_twice(seed, options).await {
+        Err(why) if why.code() == Code::Unauthenticated => why,
+        Err(why) if error_from_status(&why).is_some_and(|it| it.is_about_the_name()) => why,
+        answer => return answer,
+    };
+    let addrs = options.dialer.expand(seed).await;
+    if addrs.len() == 1 {
+        return Err(refusal);
+    }
+    let asks = Vec::from_iter(addrs.iter().map(|addr| fetch(addr, options, 0).boxed()));
+    select_ok(asks).await.map(|it| it.0).or(Err(refusal))
 }
 
 /// Asks for whole routes, and if no answer comes soon, on a second connection too. Fails once both have.

@@ -2,13 +2,15 @@
 //!
 //! A caller with a name takes a node that has that name now, before one that has been renamed since. Such a
 //! node may be one that was recovered by mistake. A caller with no name has nothing to choose by, so it
-//! refuses addresses that disagree.
+//! refuses addresses that disagree. A host name stands for all of its addresses.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use flotilla_proto::v1::RoutesReply;
 use flotilla_types::{ClusterAddress, ClusterId, HistoryName};
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::{FutureExt, ready};
+use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Options;
@@ -18,6 +20,8 @@ use crate::routes::{NO_ROUTES, fetch};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The same, for a caller with no name, if the cluster that has answered lists them all as its own nodes.
 const PATIENCE_IF_LISTED: Duration = Duration::from_millis(200);
+/// Well within the usual limit on files.
+const ASKED_AT_ONCE: usize = 256;
 
 /// Joins the parts of an address. Each is `HOST:PORT`, or several with commas, and any may follow `NAME@`.
 pub fn parse_address(parts: &[impl AsRef<str>]) -> Result<ClusterAddress, String> {
@@ -66,12 +70,17 @@ impl Sighting {
         let is_listed = wanted.is_none() && addrs.iter().all(|addr| self.nodes.contains(addr));
         let patience = if is_listed { PATIENCE_IF_LISTED } else { PATIENCE };
         let deadline = Instant::now() + patience.min(options.timeout / 4);
-        let mut answers = FuturesUnordered::new();
-        for addr in addrs.iter().filter(|&addr| *addr != self.addr) {
-            answers.push(async move {
-                Some(Sighting::of(addr, &fetch(addr, options, NO_ROUTES).await.ok()?))
-            });
-        }
+        let expand = |seed: &String| {
+            let (seed, dialer) = (seed.clone(), options.dialer.clone());
+            async move { stream::iter(dialer.expand(&seed).await) }.flatten_stream().boxed()
+        };
+        let (first, mut seen) = (self.addr.clone(), HashSet::new());
+        let others = stream::select_all(Vec::from_iter(addrs.iter().map(expand)))
+            .filter(move |addr| ready(*addr != first && seen.insert(addr.clone())));
+        let ask = |addr: String| async move {
+            Some(Sighting::of(&addr, &fetch(&addr, options, NO_ROUTES).await.ok()?))
+        };
+        let mut answers = others.map(ask).buffer_unordered(ASKED_AT_ONCE).boxed();
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             match answer {
                 Some(other) if wanted.is_some() && other.name == wanted => return Ok(other),

@@ -3,7 +3,7 @@
 use flotilla_types::{Error, Write, Written};
 use futures::stream::{FuturesUnordered, StreamExt};
 
-use crate::Client;
+use crate::{Client, ManyCalls};
 
 const WRITES_AT_ONCE: usize = 4096;
 /// It takes at most one such part of what a client may have pending, so that no write is refused for being one of many.
@@ -36,6 +36,7 @@ impl Client {
     ) -> Vec<Result<Written, FailedWrite>> {
         let most = (self.options.max_pending_calls / PARTS).min(WRITES_AT_ONCE);
         let most_bytes = self.options.max_pending_bytes / PARTS;
+        let many = &ManyCalls::new(self);
         let (mut running, mut running_bytes) = (FuturesUnordered::new(), 0);
         let mut outcomes = Vec::with_capacity(writes.len());
         for (index, (write, may_redate)) in writes.iter_mut().enumerate() {
@@ -47,7 +48,9 @@ impl Client {
                 running_bytes -= bytes;
             }
             running_bytes += bytes;
-            running.push(async move { ((index, self.write_one(write, *may_redate).await), bytes) });
+            running.push(async move {
+                ((index, Self::write_one(many, write, *may_redate).await), bytes)
+            });
         }
         while let Some((outcome, _)) = running.next().await {
             outcomes.push(outcome);
@@ -56,11 +59,12 @@ impl Client {
         outcomes.into_iter().map(|it| it.1).collect()
     }
 
-    async fn write_one(&self, write: &mut Write, may_redate: bool) -> Result<Written, FailedWrite> {
-        let outcome = match may_redate {
-            true => self.send_or_redate(write).await,
-            false => self.send(write.clone()).await,
-        };
+    async fn write_one(
+        many: &ManyCalls<'_>,
+        write: &mut Write,
+        may_redate: bool,
+    ) -> Result<Written, FailedWrite> {
+        let outcome = many.write(write, may_redate).await;
         outcome.map_err(|error| {
             let is_one_step = write.guards.len() + write.mutations.len() == 1;
             let step = match error {

@@ -788,3 +788,47 @@ async fn a_follower_that_has_seen_lost_writes_is_told_and_goes_on_from_where_the
     let told = Err(Error::ForeignPosition { resume_from: 15 });
     assert_eq!([next().await, next().await, next().await], [told, Ok(20), Ok(30)]);
 }
+
+#[tokio::test]
+async fn a_write_whose_caller_has_left_is_never_sent() {
+    let cluster = Cluster::start();
+    let addrs = cluster.state().addrs.clone();
+    let options = Options { timeout: PATIENT, ..Options::default() };
+    let routes = flotilla_client::Routes::discover(&addrs, &options).await.unwrap();
+    cluster.state().down = vec![1, 2, 3];
+    let client = Client::new(routes, options);
+    assert!(timeout(Duration::from_millis(100), append_many(&client, 20)).await.is_err());
+    cluster.state().down.clear();
+    assert_eq!((append(&client).await, append(&client).await), (Ok(10), Ok(20)));
+}
+
+#[tokio::test]
+async fn a_reason_from_a_later_release_is_tried_again() {
+    use flotilla_proto::v1;
+    let outcome = v1::error::Outcome::NotApplied.into();
+    let error = Error::from(v1::Error { outcome, reason: 99, ..Default::default() });
+    assert!(error.is_retryable() && !error.is_outcome_unknown(), "{error}");
+}
+
+#[tokio::test]
+async fn many_writes_give_up_a_shard_that_has_timed_out_twice() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::NoQuorum);
+    let addrs = cluster.state().addrs.clone();
+    // It has 8 in flight, so a timeout for each 8 would take 100.
+    let options = Options { timeout: HASTY, max_pending_calls: 64, ..Options::default() };
+    let routes = flotilla_client::Routes::discover(&addrs, &Options::default()).await.unwrap();
+    let client = Client::new(routes, options);
+    let write = |_| flotilla_client::Write {
+        id: flotilla_client::RequestId::generate(),
+        partition: "room".into(),
+        guards: Vec::new(),
+        mutations: [flotilla_client::Mutation::Delete { key: "key".into() }].into(),
+    };
+    let outcomes = timeout(PATIENT, client.write_many((0..800).map(write))).await.unwrap();
+    assert!(
+        outcomes[100..]
+            .iter()
+            .all(|it| it.as_ref().is_err_and(|it| !it.error.is_outcome_unknown()))
+    );
+}

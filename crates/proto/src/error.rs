@@ -148,9 +148,14 @@ impl From<v1::Error> for Error {
             },
             Reason::Interrupted => Error::Interrupted,
             Reason::ExpiredRequestId => Error::ExpiredRequestId,
-            // A reason from a newer node: the outcome is all that can be relied on.
+            // A reason from a newer node: the outcome is all that can be relied on, and the call is tried again.
             Reason::Unspecified => match wire.outcome() {
-                Outcome::NotApplied => Error::Invalid(wire.message),
+                Outcome::NotApplied => {
+                    let v1::Error { reason, message, .. } = wire;
+                    let tried =
+                        format!("a node that takes it; one gave reason {reason}. {message}");
+                    Error::Unreachable { tried: tried.trim_end().into(), in_doubt: false }
+                }
                 Outcome::Unknown => Error::Interrupted,
             },
         }

@@ -156,6 +156,18 @@ impl Dialer {
         }
     }
 
+    /// A host name stands for all of its addresses, which may be of different nodes. Returns each as `HOST:PORT`, or
+    /// just `seed` unless it has several. Keep them for one operation only, since nodes move.
+    pub async fn expand(&self, seed: &str) -> Vec<String> {
+        let mut targets = self.resolve(seed).await.unwrap_or_default();
+        targets.sort_unstable();
+        targets.dedup();
+        match targets.len() {
+            0 | 1 => vec![seed.into()],
+            _ => targets.iter().map(SocketAddr::to_string).collect(),
+        }
+    }
+
     async fn hear_from(
         &self,
         endpoint: &Endpoint,

@@ -7,6 +7,8 @@ use crate::{ClusterId, EpochStart, Error, Item, Record, ShardId};
 
 /// Any position from here on means the end of a log.
 const END_OF_LOG: u64 = 1 << 62;
+/// So does the largest whole number that JavaScript holds.
+const LARGEST_SAFE_NUMBER: u64 = (1 << 53) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Subscription {
@@ -93,10 +95,12 @@ impl Subscription {
                 Err(Error::Invalid("only a log can be followed from now on".into()))
             }
             // Its sender would keep it, and so miss records after a failover.
-            (start, _) if start.through() >= Some(END_OF_LOG - 1) => Err(Error::Invalid(
-                "a cursor cannot mean the end of a log; use `from_now`, or upgrade the client"
-                    .into(),
-            )),
+            (Start::After(it), _) if Start::at(it.through.saturating_add(1)) == Start::Now => {
+                Err(Error::Invalid(
+                    "a cursor cannot mean the end of a log; use `from_now`, or upgrade the client"
+                        .into(),
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -107,7 +111,7 @@ impl Start {
     pub fn at(position: u64) -> Start {
         match position {
             0 => Start::Beginning,
-            END_OF_LOG.. => Start::Now,
+            LARGEST_SAFE_NUMBER | END_OF_LOG.. => Start::Now,
             _ => Start::After(Cursor { through: position - 1, ..Cursor::default() }),
         }
     }

@@ -404,3 +404,60 @@ async fn a_command_that_was_slow_to_connect_still_waits_its_whole_timeout_later(
         assert!(*waited.as_ref().unwrap() > Duration::from_secs(11), "{waited:?}");
     }
 }
+
+#[tokio::test]
+async fn a_follow_from_javascripts_largest_number_begins_with_the_next_record() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let client = cluster.client().await;
+    client.append("room", "log", "old").await.unwrap();
+    let mut follower = client.subscribe(Subscription::log("room", "log", (1 << 53) - 1));
+    assert!(matches!(follower.next().await, Ok(Event::CaughtUp { .. })));
+    client.append("room", "log", "new").await.unwrap();
+    let next = timeout(PATIENCE, follower.next()).await.expect("it gives nothing");
+    assert!(matches!(&next, Ok(Event::Record(it)) if it.value == "new"), "{next:?}");
+}
+
+#[tokio::test]
+async fn a_follow_with_a_huge_name_ends_no_other() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let client = cluster.client().await;
+    let mut sound = client.subscribe(Subscription::log("room", "log", 0));
+    sound.next().await.unwrap();
+    let huge = client.follow("room", vec![b'x'; 17 << 20], 0).next().await;
+    assert!(matches!(huge, Err(Error::Invalid(_))), "{huge:?}");
+    client.append("room", "log", "new").await.unwrap();
+    assert!(matches!(sound.next().await, Ok(Event::Record(_))));
+}
+
+#[tokio::test]
+async fn a_watch_that_is_declined_amid_what_it_lacks_gets_the_whole_state() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let client = cluster.client().await;
+    let mut set = client.subscriptions();
+    let key = set.add(Subscription::prefix("room", ""), ());
+    while !matches!(set.next().await.last(), Some((.., Event::CaughtUp { .. }))) {}
+    let (from_cursor, ()) = set.remove(key);
+    for key in ["a", "b", "c"] {
+        client.put("room", key, "").await.unwrap();
+    }
+    // It has room for two events at a time, and for any whole state.
+    let (key, mut room, mut pauses, mut has_caught_up) = (set.add(from_cursor, ()), 2, 0, false);
+    while !has_caught_up {
+        let mut is_paused = false;
+        let mut accept = |_, _: &mut (), event| {
+            room = if matches!(event, Event::Reset) { i32::MAX } else { room - 1 };
+            is_paused |= room < 0;
+            has_caught_up = room >= 0 && matches!(event, Event::CaughtUp { .. });
+            room >= 0
+        };
+        std::future::poll_fn(|context| set.poll(context, &mut accept)).await;
+        if is_paused {
+            (room, pauses) = (2, pauses + 1);
+            assert!(pauses < 5, "it gets nowhere");
+            set.resume(key);
+        }
+    }
+}

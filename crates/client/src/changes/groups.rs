@@ -55,11 +55,16 @@ struct Joined {
 struct Attempts {
     turn: usize,
     failing_since: Option<Instant>,
+    /// Since then. It says more than that some other node is down.
+    wrong_name: Option<Error>,
+    asked: NodeId,
+    refresh: Refresh,
 }
 
 impl Attempts {
     fn new() -> Attempts {
-        Attempts { turn: rand::random::<u16>().into(), failing_since: None }
+        let turn = rand::random::<u16>().into();
+        Attempts { turn, failing_since: None, wrong_name: None, asked: NodeId(0), refresh: None }
     }
 
     /// Every other one is a seed, since the rest may be out of the client's reach.
@@ -70,19 +75,25 @@ impl Attempts {
         if nodes.is_empty() {
             nodes.extend(routes.nodes().map(|it| it.0));
         }
-        nodes[self.turn / 2 % nodes.len()]
+        self.asked = nodes[self.turn / 2 % nodes.len()];
+        self.asked
     }
 
     /// Fails unless another node is worth asking.
     async fn after(&mut self, error: Error, client: &Client) -> Result<(), Error> {
+        self.wrong_name.take_if(|_| self.failing_since.is_none());
         let since = *self.failing_since.get_or_insert_with(Instant::now);
         let is_final = match error.is_about_the_name() {
             true => client.known.believes(&error, since),
             false => !error.is_retryable(),
         };
-        if is_final || since.elapsed() > client.timeout() {
+        if is_final || since.elapsed() >= client.timeout() {
             self.failing_since = None;
-            return Err(error);
+            return Err(self.wrong_name.take().filter(|_| !is_final).unwrap_or(error));
+        }
+        if error.is_about_the_name() {
+            client.refresh_from(self.asked, &mut self.refresh);
+            self.wrong_name = Some(error);
         }
         sleep(TICK).await;
         Ok(())
@@ -194,7 +205,7 @@ impl Client {
     /// With their members and lags, in order of name.
     pub async fn groups(&self) -> Result<Vec<Group>, Error> {
         let list = |mut node: Groups, request| async move { node.list_groups(request).await };
-        Ok(self.at_any_node(v1::ListGroupsRequest {}, false, list).await?.groups)
+        Ok(self.at_any_node(v1::ListGroupsRequest {}, Access::OnlyReads, list).await?.groups)
     }
 
     /// Has the group start again, from the beginning or from now. Its members join again by themselves.
@@ -202,49 +213,72 @@ impl Client {
         let reset = |mut node: Groups, request| async move { node.reset_group(request).await };
         let request =
             v1::ResetGroupRequest { group: name.into(), from_now, change_id: rand::random() };
-        self.at_any_node(request, true, reset).await.map(drop)
+        self.at_any_node(request, Access::Changes, reset).await.map(drop)
     }
 
     /// Returns whether it existed. It fails as [`Error::Invalid`] while the group has members.
     pub async fn delete_group(&self, name: impl Into<String>) -> Result<bool, Error> {
         let delete = |mut node: Groups, request| async move { node.delete_group(request).await };
         let request = v1::DeleteGroupRequest { group: name.into(), change_id: rand::random() };
-        Ok(self.at_any_node(request, true, delete).await?.existed)
+        Ok(self.at_any_node(request, Access::Changes, delete).await?.existed)
     }
 
+    /// It owns the doubt of every call that is no write.
     async fn at_any_node<T: Clone, Reply, F: Future<Output = Result<Response<Reply>, Status>>>(
         &self,
         message: T,
-        is_change: bool,
+        access: Access,
         call: impl Fn(Groups, Request<T>) -> F,
     ) -> Result<Reply, Error> {
-        let mut attempts = Attempts { failing_since: Some(Instant::now()), ..Attempts::new() };
+        let began = Instant::now();
+        let mut attempts = Attempts { failing_since: Some(began), ..Attempts::new() };
         let mut is_in_doubt = false;
         loop {
             let (node, routes) = (attempts.next_node(self), self.routes());
             let mut request = self.known.history.at(node, &routes).request(message.clone());
-            request.set_timeout(self.timeout());
+            let (left, was_in_doubt) =
+                (self.timeout().saturating_sub(began.elapsed()), is_in_doubt);
+            request.set_timeout(left);
             let attempt = async {
                 let endpoint = routes.addr(node).and_then(|addr| self.options.endpoint(addr).ok());
                 let pinged = endpoint.ok_or(NO_LEADER)?.http2_keep_alive_interval(SILENCE / 5);
-                let channel = self.options.dialer.connect(pinged.keep_alive_timeout(SILENCE)).await;
-                let reply = call(GroupsClient::new(channel.or(Err(NO_LEADER))?), request).await;
-                reply.map_err(|status| error_from_status(&status).unwrap_or(Error::Interrupted))
-            };
-            match timeout(self.timeout(), attempt).await.unwrap_or(Err(Error::Interrupted)) {
-                Ok(reply) => return Ok(reply.into_inner()),
-                Err(error) => {
-                    is_in_doubt |= is_change && error.is_outcome_unknown();
-                    // The group keeps an `Invalid`, which so holds for every attempt.
-                    attempts.after(error, self).await.map_err(|error| match error {
-                        Error::Invalid(_) => error,
-                        _ if is_in_doubt => Error::Interrupted,
-                        _ => error,
-                    })?
+                // Nothing is sent to a node that has not spoken, so a silent one leaves no doubt.
+                let dial = self.options.dialer.connect_watched(pinged.keep_alive_timeout(SILENCE));
+                let dialled = timeout(SILENCE.min(self.timeout() / 3), dial).await;
+                let (channel, _) = dialled.ok().and_then(Result::ok).ok_or(NO_LEADER)?;
+                is_in_doubt = access != Access::OnlyReads;
+                let reply = call(GroupsClient::new(channel), request).await;
+                let error = match reply {
+                    Ok(reply) => return Ok(reply.into_inner()),
+                    Err(status) => error_from_status(&status).unwrap_or(Error::Interrupted),
+                };
+                if !error.is_outcome_unknown() {
+                    is_in_doubt = was_in_doubt;
                 }
-            }
+                Err(error)
+            };
+            let error = match timeout(left, attempt).await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(error)) if !error.is_outcome_unknown() => error,
+                _ => Error::DeadlinePassed,
+            };
+            attempts.after(error, self).await.map_err(|error| match error {
+                // The group keeps an `Invalid`, which so holds for every attempt.
+                Error::Invalid(_) => error,
+                _ if is_in_doubt => Error::Unreachable { tried: UNANSWERED.into(), in_doubt: true },
+                _ => error,
+            })?
         }
     }
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Changes,
+    OnlyReads,
+}
+
+const UNANSWERED: &str =
+    "a node that says whether the group was changed; list the groups, or make the change again";
 
 type Groups = GroupsClient<Channel>;

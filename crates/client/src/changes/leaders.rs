@@ -27,7 +27,7 @@ const CREDITS: u32 = 3;
 /// A node that forwards passes on no reply that may have waited longer than this for its consumer.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Longer than an election takes.
-const OUT_OF_REACH_TICKS: u32 = 30;
+pub(super) const OUT_OF_REACH_TICKS: u32 = 30;
 /// Longer than a node with no leader takes to refuse a shard.
 const KEPT_TICKS: u32 = 15;
 /// Before a shard is sought again, if it has been lost again and again.

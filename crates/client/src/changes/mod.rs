@@ -284,7 +284,10 @@ impl Changes {
             Source::Leaders(leaders) => leaders.tick(&mut self.feed),
             Source::Relay(call) => call.tick(),
         }
-        if TICK * self.unheard_ticks > self.feed.client.timeout().max(call::SILENCE) {
+        // However short the timeout, a node gets its chance to forward.
+        let until_relayed = TICK * (leaders::OUT_OF_REACH_TICKS + HEARTBEAT_TICKS);
+        let least = if self.may_relay { until_relayed } else { call::SILENCE };
+        if TICK * self.unheard_ticks > self.feed.client.timeout().max(least) {
             self.unheard_ticks = 0;
             return Err(self.last_error.clone());
         }

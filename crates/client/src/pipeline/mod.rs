@@ -127,6 +127,11 @@ impl<T> Pipeline<T> {
         self.nodes.routes()
     }
 
+    /// A call whose caller `has_left` is not sent again, and soon completes.
+    pub(crate) fn drop_calls_if(&mut self, has_left: fn(&T) -> bool) {
+        self.calls.has_left = has_left;
+    }
+
     pub(crate) fn nodes(&mut self) -> &mut Nodes {
         &mut self.nodes
     }
@@ -247,7 +252,7 @@ impl<T> Pipeline<T> {
         let leader = self.nodes.leader(shard, now);
         if !self.detours.is_empty()
             && let Some(via) = self.way_round(shard, leader, now)
-            && let Some(call) = self.calls.get(tag)
+            && let Some(call) = self.calls.wanted(tag)
             && call.ignored_by == leader
             && !call.is_large()
             && now >= call.began + PATIENCE
@@ -417,6 +422,7 @@ impl<T> Pipeline<T> {
                     self.nodes.link(guess).is_some_and(|link| link.is_failing())
                 }));
         if needs_forwarding
+            && let Some(call) = self.calls.wanted(tag)
             && self.nodes.usable(node, now).is_some_and(|link| link.forward(tag, call, now))
         {
             if let Some(leader) = hint.filter(|_| hint_is_useless) {
@@ -471,7 +477,7 @@ impl<T> Pipeline<T> {
         if !self.searches.is_empty() && self.routes().are_renamed() {
             self.nodes.refresh(None, now);
         }
-        if now >= self.next_sweep {
+        if std::mem::take(&mut self.calls.awaits_sweep) || now >= self.next_sweep {
             self.sweep(now);
         }
     }

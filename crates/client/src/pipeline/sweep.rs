@@ -39,13 +39,15 @@ impl<T> Pipeline<T> {
         }
     }
 
-    /// Ends the calls that are past their deadline, and looks at those that a node is sitting on.
+    /// Ends the calls that are past their deadline or have lost their caller, and looks at those that a node is sitting on.
     pub(super) fn sweep(&mut self, now: Instant) {
         let mut next_sweep = now + RECHECK.min(self.options.timeout);
         next_sweep = next_sweep.min(self.end_searches_for_slow_leaders(now).unwrap_or(next_sweep));
+        let has_left = self.calls.has_left;
         let overdue = self.calls.select(|call| {
             let due = match call.place {
                 Place::Sent(_, due) => call.deadline.min(due),
+                _ if call.token.as_ref().is_some_and(has_left) => return true,
                 _ => call.deadline,
             };
             next_sweep = next_sweep.min(due);
@@ -60,10 +62,24 @@ impl<T> Pipeline<T> {
             let Some(call) = self.calls.get(tag) else { continue };
             match call.place {
                 _ if call.doubts.is_some() => _ = self.calls.remove(tag),
+                Place::Sent(..) if call.token.as_ref().is_some_and(has_left) => {
+                    self.replace_by_probe(tag, now)
+                }
                 Place::Sent(node, _) if now < call.deadline => self.recheck(tag, node, now),
                 _ => self.expire(tag, now),
             }
         }
+    }
+
+    /// For a call that a node sits on, and whose caller has left. If all callers leave so soon, only a probe
+    /// will find out that the shard has another leader.
+    fn replace_by_probe(&mut self, tag: Tag, now: Instant) {
+        let Some(&mut Call { shard, .. }) = self.calls.get(tag) else { return };
+        if !self.searches.contains_key(&shard) && self.budget.try_spend() {
+            let probe = self.probe_for(tag, None);
+            self.route(probe, shard, now);
+        }
+        self.expire(tag, now);
     }
 
     /// The node may only be slow, or the link, and then sending the call again would add to that.

@@ -61,6 +61,8 @@ pub struct Subscriptions<T> {
     /// Shards that are waited for, and have no search.
     unsought: Vec<ShardId>,
     searches: FuturesUnordered<BoxFuture<'static, Found>>,
+    /// They break a limit, and have yet to be told. A node might end the stream of all the others for one.
+    invalid: Vec<Key>,
     ticks: Interval,
     /// Every instant here is by this.
     clock: Clock,
@@ -135,6 +137,7 @@ impl<T> Subscriptions<T> {
             waiting: HashMap::default(),
             unsought: Vec::new(),
             searches: FuturesUnordered::new(),
+            invalid: Vec::new(),
             ticks,
             clock: Clock::new(),
             patience: SILENT_TICKS,
@@ -217,7 +220,9 @@ impl<T> Subscriptions<T> {
     /// Carries on from its cursor, if it is paused.
     pub fn resume(&mut self, key: Key) {
         let entry = &mut self.entries[key.0 as usize];
-        if entry.place == Place::Paused {
+        if entry.wanted.validate().is_err() {
+            self.invalid.push(key);
+        } else if entry.place == Place::Paused {
             (entry.failures, entry.unserved_since) = (0, Some(self.clock.now()));
             self.longest_unserved = self.longest_unserved.or(entry.unserved_since);
             self.route(key, None, Error::DeadlinePassed);
@@ -242,6 +247,9 @@ impl<T> Subscriptions<T> {
 
     /// Offers what has arrived to `accept`. A subscription whose event it declines is paused, and gets
     /// the same again once it is resumed. `Ready` means only that it should be polled again.
+    ///
+    /// A watch of a prefix that is paused before it has caught up begins again with [`Event::Reset`]. So decline
+    /// nothing from that to [`Event::CaughtUp`].
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -249,6 +257,14 @@ impl<T> Subscriptions<T> {
     ) -> Poll<()> {
         let mut has_worked = false;
         self.clock.on_poll();
+        for key in std::mem::take(&mut self.invalid) {
+            if let Some(entry) = self.entries.get_mut(key.0 as usize)
+                && let Err(error) = entry.wanted.validate()
+            {
+                entry.end(key, error, &mut accept);
+                has_worked = true;
+            }
+        }
         self.begin_searches();
         while let Poll::Ready(Some(found)) = self.searches.poll_next_unpin(context) {
             self.on_found(found, &mut accept);
@@ -390,6 +406,11 @@ impl<T> Subscriptions<T> {
             // No progress covers one that has not been told that it has caught up.
             if let (Place::Sent { stage, .. }, false) = (&mut entry.place, is_change) {
                 *stage = Stage::CatchingUp;
+            }
+            // From its cursor it would get the same difference, and be declined at the same place.
+            let is_live = matches!(entry.place, Place::Sent { stage: Stage::Live(_), .. });
+            if entry.wanted.target == Target::Prefix && !is_live {
+                entry.wanted.start = Start::Beginning;
             }
             self.pause(key);
         }

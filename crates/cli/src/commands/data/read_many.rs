@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use bytes::Bytes;
-use flotilla_client::ManyReads;
+use flotilla_client::ManyCalls;
 use flotilla_types::{Error, LogPage, LogRange, Token, limits};
 use futures::StreamExt;
 use serde_json::json;
@@ -30,7 +30,7 @@ pub async fn run(
     options: &ClientOptions,
 ) -> anyhow::Result<()> {
     let (logs, client) = (parse(input::open(file)?)?, options.connect().await?);
-    let many = ManyReads::new(&client);
+    let many = ManyCalls::new(&client);
     let read = async |name: (Bytes, Bytes)| {
         let pages = || read_pages(&client, &name.0, &name.1, range, limit, edits);
         (many.read(Token::of(&name.0), pages).await, name)
