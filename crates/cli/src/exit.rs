@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
-use flotilla_control::AdminError;
+use flotilla_control::{AdminError, InitError};
 use flotilla_types::Error;
 
 pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, \
@@ -36,6 +36,7 @@ fn status(error: &anyhow::Error) -> u8 {
         | (_, Some(Error::GuardFailed { .. } | Error::NoSuchRecord)) => 3,
         (_, Some(error)) if error.is_outcome_unknown() => 4,
         _ if error.downcast_ref().is_some_and(AdminError::is_outcome_unknown) => 4,
+        _ if error.downcast_ref().is_some_and(InitError::is_outcome_unknown) => 4,
         _ => 1,
     }
 }

@@ -99,17 +99,18 @@ impl Admin {
 
     pub async fn locate(&self, partition: Bytes) -> Result<v1::Location, AdminError> {
         let request = &v1::LocateRequest { partition };
-        self.ask(|mut node| async move { node.locate(request.clone()).await }).await
+        self.read(|mut node| async move { node.locate(request.clone()).await }).await
     }
 
     /// It takes a second or two, for which the nodes sample their requests.
     pub async fn top(&self, request: &v1::TopRequest) -> Result<v1::TopReply, AdminError> {
-        self.ask(|mut node| async move { node.top(request.clone()).await }).await
+        self.read(|mut node| async move { node.top(request.clone()).await }).await
     }
 
     /// Begins a purge, or with the tickets of an earlier reply says how that one stands.
     pub async fn purge(&self, request: &v1::PurgeRequest) -> Result<v1::PurgeReply, AdminError> {
-        self.ask(|mut node| async move { node.purge(request.clone()).await }).await
+        self.change(|channel| async { AdminClient::new(channel).purge(request.clone()).await })
+            .await
     }
 
     /// Lists what cannot be read, or with a code gives it up.
@@ -117,7 +118,9 @@ impl Admin {
         &self,
         request: &v1::GiveUpDamageRequest,
     ) -> Result<v1::GiveUpDamageReply, AdminError> {
-        self.ask(|mut node| async move { node.give_up_damage(request.clone()).await }).await
+        let call =
+            |channel| async { AdminClient::new(channel).give_up_damage(request.clone()).await };
+        if request.code.is_empty() { self.read_with(call).await } else { self.change(call).await }
     }
 
     /// Starts a change, and returns a version of the map that has it.
@@ -125,21 +128,16 @@ impl Admin {
         let nodes = nodes.iter().map(|node| node.0).collect();
         let request =
             &v1::ChangeNodesRequest { action: action.into(), nodes, change_id: rand::random() };
-        let attempts = &Attempts::default();
-        let change = |mut node: AdminClient<Channel>| async move {
-            attempts.send(node.change_nodes(request.clone())).await
-        };
-        Ok(self.change(attempts, change).await?.map_version)
+        let change =
+            |channel| async { AdminClient::new(channel).change_nodes(request.clone()).await };
+        Ok(self.change(change).await?.map_version)
     }
 
     /// Puts moves off for at least `length`.
     pub async fn hold(&self, length: Duration) -> Result<v1::HoldReply, AdminError> {
         let request =
             v1::HoldRequest { duration_ms: length.as_millis() as u64, change_id: rand::random() };
-        let attempts = &Attempts::default();
-        let hold =
-            |mut node: AdminClient<Channel>| async move { attempts.send(node.hold(request)).await };
-        self.change(attempts, hold).await
+        self.change(|channel| async move { AdminClient::new(channel).hold(request).await }).await
     }
 
     /// With a `ticket` it is refused if anything has moved since. Without one it ends any hold.
@@ -149,27 +147,22 @@ impl Admin {
             abandon: ticket.is_none(),
             change_id: rand::random(),
         };
-        let attempts = &Attempts::default();
-        let release = |mut node: AdminClient<Channel>| async move {
-            attempts.send(node.release(request)).await
-        };
-        self.change(attempts, release).await.map(drop)
+        let release = |channel| async move { AdminClient::new(channel).release(request).await };
+        self.change(release).await.map(drop)
     }
 
     /// Returns the whole plan. Unless it is a `dry_run`, the first round of it has begun.
     pub async fn rebalance(&self, dry_run: bool) -> Result<v1::RebalanceReply, AdminError> {
-        self.ask(|mut node| async move { node.rebalance(v1::RebalanceRequest { dry_run }).await })
-            .await
+        let request = v1::RebalanceRequest { dry_run };
+        let call = |channel| async move { AdminClient::new(channel).rebalance(request).await };
+        if dry_run { self.read_with(call).await } else { self.change(call).await }
     }
 
     /// Returns a version of the map that has the change.
     pub async fn set_racks(&self, request: v1::SetRacksRequest) -> Result<u64, AdminError> {
         let request = &v1::SetRacksRequest { change_id: rand::random(), ..request };
-        let attempts = &Attempts::default();
-        let set = |mut node: AdminClient<Channel>| async move {
-            attempts.send(node.set_racks(request.clone())).await
-        };
-        Ok(self.change(attempts, set).await?.map_version)
+        let set = |channel| async { AdminClient::new(channel).set_racks(request.clone()).await };
+        Ok(self.change(set).await?.map_version)
     }
 
     /// See `ChangeUsers` in users.proto.
@@ -179,17 +172,16 @@ impl Admin {
         is_import: bool,
     ) -> Result<v1::ChangeUsersReply, AdminError> {
         let request = &v1::ChangeUsersRequest { changes, is_import, change_id: rand::random() };
-        let attempts = &Attempts::default();
-        let change = |channel| async move {
-            attempts.send(UsersClient::new(channel).change_users(request.clone())).await
-        };
-        self.ask_with(attempts, change).await.map_err(|error| attempts.judge(error))
+        self.change(|channel| async {
+            UsersClient::new(channel).change_users(request.clone()).await
+        })
+        .await
     }
 
     pub async fn list_users(&self) -> Result<v1::ListUsersReply, AdminError> {
         let list =
             |channel| async { UsersClient::new(channel).list_users(v1::ListUsersRequest {}).await };
-        self.ask_with(&Attempts::default(), list).await
+        self.read_with(list).await
     }
 
     /// From a map that has every change made before this call. It needs the directory.
@@ -203,7 +195,7 @@ impl Admin {
 
     pub async fn audit(&self, wanted: &v1::AuditRequest) -> Result<v1::AuditReply, AdminError> {
         let audit = |channel| async { OversightClient::new(channel).audit(wanted.clone()).await };
-        self.ask_with(&Attempts::default(), audit).await
+        self.read_with(audit).await
     }
 
     pub async fn slow(
@@ -212,20 +204,19 @@ impl Admin {
     ) -> Result<v1::ListSlowReply, AdminError> {
         let list =
             |channel| async { OversightClient::new(channel).list_slow(wanted.clone()).await };
-        self.ask_with(&Attempts::default(), list).await
+        self.read_with(list).await
     }
 
     /// Puts the newest format of the nodes in force, and returns it.
     pub async fn finalize_upgrade(&self) -> Result<u32, AdminError> {
-        let attempts = &Attempts::default();
-        let finalize = |mut node: AdminClient<Channel>| async move {
-            attempts.send(node.finalize_upgrade(v1::FinalizeUpgradeRequest {})).await
-        };
-        Ok(self.change(attempts, finalize).await?.format)
+        let request = v1::FinalizeUpgradeRequest {};
+        let finalize =
+            |channel| async move { AdminClient::new(channel).finalize_upgrade(request).await };
+        Ok(self.change(finalize).await?.format)
     }
 
     pub async fn max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {
-        self.ask(|mut node| async move { node.max_ages(v1::MaxAgesRequest {}).await }).await
+        self.read(|mut node| async move { node.max_ages(v1::MaxAgesRequest {}).await }).await
     }
 
     /// From a map that has every change made before this call. It needs the directory.
@@ -234,7 +225,7 @@ impl Admin {
             catch_up(&mut node).await?;
             node.max_ages(v1::MaxAgesRequest {}).await
         };
-        self.ask(read).await
+        self.read(read).await
     }
 
     /// Sets all of `rules` together, and waits until every shard goes by them. An age of zero removes
@@ -265,7 +256,7 @@ impl Admin {
             guard.lock().1 |= answer.as_ref().is_err_and(|it| it.code() == Code::Aborted);
             answer
         };
-        Ok(self.change(attempts, set).await?.map_version)
+        Ok(self.change_in_steps(attempts, set).await?.map_version)
     }
 
     /// Has `rules` await confirmation, together with the cluster's own. Returns a version of the map that says so.
@@ -279,7 +270,7 @@ impl Admin {
             };
             ControlClient::new(channel).propose_max_ages(request).await
         };
-        Ok(self.ask_with(&Attempts::default(), propose).await?.map_version)
+        Ok(self.change(propose).await?.map_version)
     }
 
     /// Puts `rules` in force in place of the proposal that was read at `version`, and waits until every shard
@@ -302,7 +293,7 @@ impl Admin {
             let request = v1::SetMaxAgesRequest { rules, if_version, guard_named_rules: false };
             attempts.send(node.confirm_max_ages(request)).await
         };
-        let reply = self.change(attempts, confirm).await?;
+        let reply = self.change_in_steps(attempts, confirm).await?;
         self.await_max_ages(reply.map_version, deadline).await
     }
 
@@ -321,14 +312,14 @@ impl Admin {
             }
         };
         let rest = Admin { timeout: deadline - Instant::now(), ..self.clone() };
-        rest.ask(has_spread).await.map(drop).map_err(|error| AdminError::Spreading(error.into()))
+        rest.read(has_spread).await.map(drop).map_err(|error| AdminError::Spreading(error.into()))
     }
 
     /// Waits until the node at `addr` says that every one of its shards can do without it.
     pub async fn await_stoppable(&self, addr: &str) -> Result<(), AdminError> {
         let node = Admin { addrs: vec![addr.into()], ..self.clone() };
         let check = |channel| async { ControlClient::new(channel).check_stoppable(Empty {}).await };
-        node.ask_with(&Attempts::default(), check).await.map(drop)
+        node.read_with(check).await.map(drop)
     }
 
     /// Tells `node`, at `addr`, that its disk was not rolled back. It needs no directory.
@@ -336,24 +327,42 @@ impl Admin {
         let there = Admin { addrs: vec![addr.into()], ..self.clone() };
         let vouch =
             |channel| async { ControlClient::new(channel).vouch(VouchRequest { node }).await };
-        there.ask_with(&Attempts::default(), vouch).await.map(drop)
+        there.change(vouch).await.map(drop)
     }
 
-    async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
+    /// Every call goes this way unless it is known to change nothing. Once it has been sent, it fails as not
+    /// made only if each attempt was refused.
+    async fn change<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(Channel) -> F,
+    ) -> Result<T, AdminError> {
+        let attempts = &Attempts::default();
+        self.ask_with(attempts, |channel| attempts.send(call(channel))).await
+    }
+
+    /// `call` must change nothing.
+    async fn read<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         call: impl Fn(AdminClient<Channel>) -> F,
     ) -> Result<T, AdminError> {
-        self.change(&Attempts::default(), call).await
+        self.read_with(|channel| call(AdminClient::new(channel))).await
     }
 
-    /// `call` must send whatever changes anything by way of `attempts`.
-    async fn change<T, F: Future<Output = Result<Response<T>, Status>>>(
+    /// Likewise, for any service.
+    async fn read_with<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(Channel) -> F,
+    ) -> Result<T, AdminError> {
+        self.ask_with(&Attempts::default(), call).await
+    }
+
+    /// For a `call` that reads first. It must send whatever changes anything by way of `attempts`.
+    async fn change_in_steps<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         attempts: &Attempts,
         call: impl Fn(AdminClient<Channel>) -> F,
     ) -> Result<T, AdminError> {
-        let answer = self.ask_with(attempts, |channel| call(AdminClient::new(channel))).await;
-        answer.map_err(|error| attempts.judge(error))
+        self.ask_with(attempts, |channel| call(AdminClient::new(channel))).await
     }
 
     async fn ask_with<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -366,7 +375,7 @@ impl Admin {
             self.admit(Sighting::of(&addr, &describe(channel.clone()).await?)).await?;
             call(channel).await
         };
-        self.ask_any_cluster(attempts, checked).await
+        self.ask_any_cluster(attempts, checked).await.map_err(|error| attempts.judge(error))
     }
 
     async fn admit(&self, found: Sighting) -> Result<(), Status> {

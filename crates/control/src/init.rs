@@ -9,6 +9,7 @@
 //! A node whose machine [remembers](crate::former_cluster) an earlier cluster founds another only once all
 //! the nodes of that one are seen to be without it, or an operator abandons it.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError, Naming};
 use flotilla_security::Dialer;
 use flotilla_types::{ClusterAddress, ClusterId, FormatVersion, NodeId};
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use crate::dial::{Client, FAN_OUT, call, is_refusal};
@@ -103,8 +104,19 @@ pub enum InitError {
     SharedAddress(String),
     #[error("init was interrupted at {addr} ({reason}); run it again")]
     Interrupted { addr: String, reason: String },
+    #[error(
+        "init was interrupted at {addr} ({reason}), and may have founded the cluster; run it again"
+    )]
+    Undecided { addr: String, reason: String },
     #[error(transparent)]
     Invalid(#[from] FoundError),
+}
+
+impl InitError {
+    /// Whether a cluster may have been founded in spite of the error.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, InitError::Undecided { .. })
+    }
 }
 
 /// Founds a cluster on every node that can be found from `options.addrs`. Nodes are numbered in
@@ -184,41 +196,61 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
 /// and the failure of any that had to answer.
 /// A node that once asked for a cluster, and that nobody names, may have gone for good.
 async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>, Option<Status>) {
-    let (mut nodes, mut failures) = (Nodes::new(), BTreeMap::new());
-    let (mut incarnations, mut shared) = (BTreeMap::new(), None);
+    let (mut nodes, mut answers) = (Nodes::new(), Answers::new());
     let mut required: BTreeSet<_> = seeds.iter().cloned().collect();
-    // Each address is asked once, since a balancer's may lead to another node the next time.
-    let (mut seen, mut next) = (required.clone(), Vec::from_iter(required.clone()));
+    let (mut expanded, mut next) = (BTreeMap::new(), required.clone());
     while !next.is_empty() {
-        let probes =
-            stream::iter(std::mem::take(&mut next)).map(|addr| async move {
-                let probe = call(dialer, &addr, PROBE_TIMEOUT, |mut n| async move {
-                    n.probe(wire::Empty {}).await
-                });
-                (probe.await, addr)
-            });
+        let lookups = stream::iter(std::mem::take(&mut next)).map(|seed| async move {
+            let addrs = timeout(PROBE_TIMEOUT, dialer.expand(&seed)).await;
+            (seed.clone(), addrs.unwrap_or_else(|_| vec![seed]))
+        });
+        expanded.extend(lookups.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await);
+        // Each address is asked once, since a balancer's may lead to another node the next time.
+        let unasked = expanded.values().flatten().filter(|&addr| !answers.contains_key(addr));
+        let probes = stream::iter(BTreeSet::from_iter(unasked.cloned())).map(|addr| async move {
+            let probe = |mut node: Client| async move { node.probe(wire::Empty {}).await };
+            (call(dialer, &addr, PROBE_TIMEOUT, probe).await, addr)
+        });
         for (answer, addr) in probes.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await {
-            match answer {
-                Ok(mut node) => {
-                    let wire::Newcomer { addr: advertised, incarnation, .. } =
-                        node.node.get_or_insert_default().clone();
-                    for claimed in [addr, advertised.clone()] {
-                        if *incarnations.entry(claimed.clone()).or_insert(incarnation)
-                            != incarnation
-                        {
-                            shared = Some(claimed);
-                        }
-                    }
-                    let named = node.join.iter().chain(&node.waiting);
-                    next.extend(named.filter(|&addr| seen.insert(addr.clone())).cloned());
-                    required.extend(std::mem::take(&mut node.join));
-                    nodes.insert(advertised, node);
-                }
-                Err(status) => drop(failures.insert(addr, status)),
-            }
+            let answer = answer.map(|mut node| {
+                let named = node.join.iter().chain(&node.waiting);
+                next.extend(named.filter(|&seed| !expanded.contains_key(seed)).cloned());
+                required.extend(std::mem::take(&mut node.join));
+                let newcomer = node.node.get_or_insert_default().clone();
+                nodes.insert(newcomer.addr.clone(), node);
+                newcomer
+            });
+            answers.insert(addr, answer);
         }
     }
-    (nodes, shared, required.iter().find_map(|addr| failures.remove(addr)))
+    // The address that a node advertises stands for that node alone, however many it resolves to.
+    let answered = |addr: &String| answers.get(addr)?.as_ref().ok();
+    let is_shared = |node: &&wire::Newcomer| {
+        let there = expanded.get(&node.addr).into_iter().flatten().chain([&node.addr]);
+        let claimant = nodes[&node.addr].node.as_ref();
+        there.filter_map(answered).chain(claimant).any(|it| it.incarnation != node.incarnation)
+    };
+    let shared = answers.values().flatten().find(is_shared).map(|node| node.addr.clone());
+    let unanswered = required.iter().find_map(|seed| {
+        let is_own = expanded[seed].iter().filter_map(answered).any(|node| node.addr == *seed);
+        if is_own { None } else { first_unanswered(&expanded[seed], &answers) }
+    });
+    (nodes, shared, unanswered)
+}
+
+/// By the address that was asked.
+type Answers = BTreeMap<String, Result<wire::Newcomer, Status>>;
+
+/// Of one seed's addresses. Nodes may listen for only one of IPv4 and IPv6, so it is enough that all of one kind
+/// answer, unless the other kind has more.
+fn first_unanswered(addrs: &[String], answers: &Answers) -> Option<Status> {
+    let (v6, v4): (Vec<_>, Vec<_>) = addrs.iter().partition(|addr| addr.starts_with('['));
+    let failure = |kind: &[&String]| kind.iter().find_map(|&addr| answers[addr].clone().err());
+    match v4.len().cmp(&v6.len()) {
+        Ordering::Greater => failure(&v4),
+        Ordering::Less => failure(&v6),
+        Ordering::Equal => failure(&v6).and(failure(&v4)),
+    }
 }
 
 /// A script that has emptied every node may not have started them all yet.
@@ -329,6 +361,10 @@ async fn found(dialer: &Dialer, addrs: Vec<String>, ballot: wire::Ballot) -> Res
     })
     .await
     .map(drop)
+    .map_err(|error| match error {
+        InitError::Interrupted { addr, reason } => InitError::Undecided { addr, reason },
+        error => error,
+    })
 }
 
 /// Makes a call that is safe to repeat on every node, and fails if any node does.

@@ -104,3 +104,50 @@ async fn a_command_that_gives_up_on_a_lookup_blames_the_name_server() {
         outcome.fails(1, "the name server has not answered for silent:1");
     }
 }
+
+#[tokio::test]
+async fn a_host_name_stands_for_all_of_its_addresses() {
+    let (names, mut clusters) = (NameServer::new(), [(); 2].map(|()| Cluster::stopped(1, "")));
+    for cluster in &mut clusters {
+        cluster.found(1, 1).await;
+    }
+    let [theirs, ours] = &clusters;
+    ours.run("put room key ours").await.text();
+    let (all, name) = (format!("all:{}", port(&ours.addr(0))), ours.status().await.name);
+    names.answer("all", &[theirs.addr(0), ours.addr(0)]);
+    for command in ["get room key", "status"] {
+        // The other address has a second to answer, which on a busy machine may be too little.
+        eventually("the addresses are found to disagree", async || {
+            let outcome = names.run(&format!("{command} --addr {all} --timeout 90s")).await;
+            outcome.stderr.contains("the addresses disagree")
+        })
+        .await;
+    }
+    // Each dial begins with another address, but the name may have any number.
+    names.answer("all", &[vec![theirs.addr(0); 40], vec![ours.addr(0)]].concat());
+    let read = names.run(&format!("get room key --addr {name}@{all} --timeout 90s")).await;
+    assert_eq!(read.text(), "ours");
+}
+
+#[tokio::test]
+async fn init_waits_for_every_address_of_a_seed_and_a_new_node_compares_them() {
+    let (names, mut clusters) = (NameServer::new(), [(); 3].map(|()| Cluster::stopped(1, "")));
+    let all = format!("all:{}", port(&clusters[0].addr(0)));
+    names.answer("all", &[clusters[0].addr(0), clusters[1].addr(0)]);
+    let [first, second, newcomer] = &mut clusters;
+    first.restart(0);
+    eventually("only the second is missing", async || {
+        let outcome = names.run(&format!("init --shards 1 --addr {all} --timeout 1s")).await;
+        assert_eq!(outcome.status, Some(1), "{outcome:?}");
+        let is_up = tokio::net::TcpStream::connect(first.addr(0)).await.is_ok();
+        is_up && outcome.stderr.contains(&second.addr(0))
+    })
+    .await;
+
+    first.kill([0]);
+    first.found(1, 1).await;
+    second.found(1, 1).await;
+    names.environment().into_iter().for_each(|(name, value)| newcomer.set_env(name, value));
+    newcomer.set_join(&[all]);
+    newcomer.try_node(0, 0).await.fails(1, &second.addr(0));
+}

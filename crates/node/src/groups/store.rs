@@ -320,7 +320,9 @@ impl Store {
         };
         // A worker that has made it again has listed it again too.
         if let Some(Item { key, version, .. }) = listed {
-            unless_raced(self.client.delete_if(GROUPS_PREFIX, key, version).await)?;
+            // The group has gone, so no failure from here on may say that nothing was done.
+            let unlisted = unless_raced(self.client.delete_if(GROUPS_PREFIX, key, version).await);
+            unlisted.or(Err(Error::Interrupted))?;
         }
         Ok(existed)
     }

@@ -2,10 +2,11 @@
 
 use std::io::{self, Write};
 
-use flotilla_client::{Group, GroupDefinition, GroupMember};
+use flotilla_client::{Error, Group, GroupDefinition, GroupMember};
 use serde_json::{Value, json};
 
 use super::show::{line_of, set_bytes};
+use crate::exit::Failure;
 use crate::{ClientOptions, terminal};
 
 #[derive(clap::Args)]
@@ -30,9 +31,13 @@ impl Args {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.options.connect().await?;
         let name = self.group.as_deref().unwrap_or_default();
-        let missing = || anyhow::anyhow!("there is no group {}", name.escape_debug());
+        let missing =
+            || Failure::NotFound(format!("there is no group {}", name.escape_debug())).into();
         if self.reset {
-            return Ok(client.reset_group(name, self.from_now).await?);
+            return client.reset_group(name, self.from_now).await.map_err(|error| match error {
+                Error::Invalid(why) if why.starts_with("there is no group") => missing(),
+                error => anyhow::Error::from(error),
+            });
         } else if self.delete {
             return client.delete_group(name).await?.then_some(()).ok_or_else(missing);
         }
