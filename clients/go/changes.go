@@ -1,6 +1,7 @@
 package flotilla
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -126,6 +127,7 @@ func marshalCursor(of *pb.FeedCursor, shards map[uint32][]byte) []byte {
 // It goes through one node, and carries on through another if that fails. It ends with an error if it is
 // refused for good, or no node has served it for the client's timeout.
 func (c *Client) Changes(ctx context.Context, options FeedOptions) iter.Seq2[ChangeBatch, error] {
+	options.Cursor = bytes.Clone(options.Cursor) // It is read only when the sequence is.
 	return func(yield func(ChangeBatch, error) bool) {
 		ctx, cancel := c.untilClosed(ctx)
 		defer cancel()

@@ -15,10 +15,19 @@ func TestAgesAndTTLsAreSentAsByEveryOtherClient(t *testing.T) {
 			Age    *uint64 `json:"age_ms"`
 			TTL    *uint64 `json:"ttl_ms"`
 		}
+		Times []struct {
+			Micros int64
+			Millis uint64 `json:"time_ms"`
+		}
 	}
 	text, err := os.ReadFile("../durations.json")
 	if err = errors.Join(err, json.Unmarshal(text, &table)); err != nil || len(table.Cases) == 0 {
 		t.Fatal("no cases:", err)
+	}
+	for _, c := range table.Times {
+		if sent := AppendAt("log", nil, time.UnixMicro(c.Micros)).encoded.GetAppendAt().TimeMs; sent != c.Millis {
+			t.Errorf("the time %d µs gives %d ms", c.Micros, sent)
+		}
 	}
 	for _, c := range table.Cases {
 		span := c.Micros * time.Microsecond

@@ -151,7 +151,7 @@ type GroupMember struct {
 
 // Groups returns those that the user may see, in order of name.
 func (c *Client) Groups(ctx context.Context) (groups []Group, _ error) {
-	reply, err := atAnyNode(ctx, c, pb.GroupsClient.ListGroups, &pb.ListGroupsRequest{})
+	reply, err := atAnyNode(ctx, c, onlyReads, pb.GroupsClient.ListGroups, &pb.ListGroupsRequest{})
 	for _, g := range reply.GetGroups() {
 		group := Group{Name: g.Name, Prefix: string(g.Definition.GetPrefix()), Log: string(g.Definition.GetLog()), Lag: time.Duration(g.LagMs) * time.Millisecond}
 		for _, member := range g.Members {
@@ -164,23 +164,30 @@ func (c *Client) Groups(ctx context.Context) (groups []Group, _ error) {
 
 // ResetGroup has a group start again, from the beginning or from now. Its members join again by themselves.
 func (c *Client) ResetGroup(ctx context.Context, name string, fromNow bool) error {
-	_, err := atAnyNode(ctx, c, pb.GroupsClient.ResetGroup, &pb.ResetGroupRequest{Group: name, FromNow: fromNow, ChangeId: rand.Uint64()})
+	_, err := atAnyNode(ctx, c, changes, pb.GroupsClient.ResetGroup, &pb.ResetGroupRequest{Group: name, FromNow: fromNow, ChangeId: rand.Uint64()})
 	return err
 }
 
 // DeleteGroup fails with [ErrInvalid] while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) (existed bool, _ error) {
-	reply, err := atAnyNode(ctx, c, pb.GroupsClient.DeleteGroup, &pb.DeleteGroupRequest{Group: name, ChangeId: rand.Uint64()})
+	reply, err := atAnyNode(ctx, c, changes, pb.GroupsClient.DeleteGroup, &pb.DeleteGroupRequest{Group: name, ChangeId: rand.Uint64()})
 	return reply.GetExisted(), err
 }
 
-func atAnyNode[Request, Reply any](ctx context.Context, c *Client,
+type callKind int
+
+const (
+	changes callKind = iota
+	onlyReads
+)
+
+// atAnyNode owns the doubt of every call that is no write. Such a call counts as a change unless it only reads.
+func atAnyNode[Request, Reply any](ctx context.Context, c *Client, kind callKind,
 	method func(pb.GroupsClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error), request *Request,
 ) (reply *Reply, _ error) {
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
 	patience := feedSilence // It grows, since a reset from now visits every shard.
-	_, isChange := any(request).(interface{ GetChangeId() uint64 })
 	isInDoubt := false
 	err := (&anyNode{client: c, heard: time.Now()}).run(ctx, func(ctx context.Context, addr string, _ time.Duration) *pb.Error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
@@ -193,7 +200,7 @@ func atAnyNode[Request, Reply any](ctx context.Context, c *Client,
 		var trailer metadata.MD
 		if reply, err = method(pb.NewGroupsClient(line.conn), line.ctx, request, grpc.Trailer(&trailer)); err != nil {
 			failure := failureOf(err, trailer)
-			isInDoubt = isInDoubt || isChange && failure.Outcome == pb.Error_OUTCOME_UNKNOWN
+			isInDoubt = isInDoubt || kind != onlyReads && failure.Outcome != pb.Error_NOT_APPLIED
 			return failure
 		}
 		return nil

@@ -105,10 +105,9 @@ func (h *hub) fail(s *Subscription, failedOn *subscribeStream, err error, served
 	}
 	s.failures = min(s.failures, math.MaxUint8-1) + 1
 	// The scout's read finds out whether a refusal of the name is final.
-	isName := errors.Is(err, ErrRenamed) || errors.Is(err, ErrUnknownName)
 	if errors.Is(err, ErrInvalid) && s.target.Of != OfLog && s.target.From != 0 {
 		s.target.From = 0 // A watch loses nothing by starting afresh, as it must in another history.
-	} else if !mayPass(err) && !isName || getsNowhere || !wasServed && h.isOverdue(s) {
+	} else if !mayPass(err) && !isName(err) || getsNowhere || !wasServed && h.isOverdue(s) {
 		s.end(err)
 		return
 	}
@@ -116,6 +115,8 @@ func (h *hub) fail(s *Subscription, failedOn *subscribeStream, err error, served
 }
 
 func mayPass(err error) bool { return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) }
+
+func isName(err error) bool { return errors.Is(err, ErrRenamed) || errors.Is(err, ErrUnknownName) }
 
 func (h *hub) isOverdue(s *Subscription) bool { return h.now()-s.unserved >= h.client.options.Timeout }
 
@@ -157,6 +158,12 @@ func (h *hub) search(shard uint32, w *waiters) {
 			scout.failures = min(scout.failures, math.MaxUint8-1) + 1
 			for _, s := range w.all {
 				if s.place == waiting && h.isOverdue(s) {
+					s.end(err)
+				}
+			}
+		case isName(err): // That holds for the whole shard.
+			for _, s := range w.all {
+				if s.place == waiting && s.shard == shard {
 					s.end(err)
 				}
 			}

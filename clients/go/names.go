@@ -58,6 +58,27 @@ func resolve(ctx context.Context, host string) ([]string, error) {
 	return n.inTurn()
 }
 
+// expand returns all the addresses of a host name, which may be of different nodes, or just seed unless it
+// has several. Keep them for one operation only, since nodes move.
+func expand(ctx context.Context, seed string) (addrs []string) {
+	host, port, _ := net.SplitHostPort(seed)
+	if !isLiteral(host) {
+		ips, _ := resolve(ctx, host)
+		for _, ip := range ips {
+			addrs = append(addrs, net.JoinHostPort(ip, port))
+		}
+	}
+	if len(addrs) < 2 {
+		return []string{seed}
+	}
+	return addrs
+}
+
+func isLiteral(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || host == ""
+}
+
 func (n *name) lookUp(host string) {
 	ips, err := lookUp(context.Background(), host)
 	n.mu.Lock()
@@ -102,7 +123,7 @@ func whyUnresolved(addr string) error {
 // target is how gRPC is told of addr.
 func target(addr string) string {
 	host, _, _ := net.SplitHostPort(addr)
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+	if isLiteral(host) {
 		return "passthrough:///" + addr
 	}
 	return nameResolver{}.Scheme() + ":///" + addr

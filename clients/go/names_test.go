@@ -1,6 +1,8 @@
 package flotilla_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -8,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	flotilla "flotilla.example/flotilla.git/clients/go"
+	"flotilla.example/flotilla.git/clients/go/internal/pb"
 )
 
 func TestALateAnswerOfTheNameServerServesWhileLaterLookupsHang(t *testing.T) {
@@ -48,4 +53,34 @@ func TestTheOneAddressOfANameThatAnswersIsReached(t *testing.T) {
 	client, err := flotilla.Connect(t.Context(), []string{"all.test:" + port}, flotilla.Options{})
 	check(t, err)
 	client.Close()
+}
+
+// A foreignNode belongs to another cluster.
+type foreignNode struct{ refusingNode }
+
+func (n *foreignNode) Routes(ctx context.Context, request *pb.RoutesRequest) (*pb.RoutesReply, error) {
+	routes, err := n.refusingNode.Routes(ctx, request)
+	routes.ClusterId++
+	return routes, err
+}
+
+func TestANameThatLeadsToTwoClustersIsRefused(t *testing.T) {
+	t.Parallel()
+	_, port, _ := net.SplitHostPort(serveStore(t, &refusingNode{}))
+	listener, err := net.Listen("tcp", "127.0.5.1:"+port)
+	check(t, err)
+	server := grpc.NewServer()
+	pb.RegisterStoreServer(server, &foreignNode{})
+	go server.Serve(listener)
+	defer server.Stop()
+	flotilla.NameServers.Store("both.test", func() []string { return []string{"127.0.5.1", "127.0.0.1"} })
+	for range 20 { // On a busy machine the other may answer too late.
+		client, err := flotilla.Connect(t.Context(), []string{"both.test:" + port}, flotilla.Options{})
+		if errors.Is(err, flotilla.ErrAddressesDisagree) {
+			return
+		}
+		check(t, err)
+		client.Close()
+	}
+	t.Fatal("it has connected")
 }

@@ -150,7 +150,7 @@ func (c *Client) keepAsking(ctx context.Context, seed string, pause time.Duratio
 	}
 	answers := make(chan answer, 2)
 	ask := func(limit time.Duration, isPatient bool) {
-		fresh, failure := c.fetchRoutes(ctx, seed, nil, limit)
+		fresh, failure := c.fetchPastStrangers(ctx, seed, limit)
 		answers <- answer{fresh, failure, isPatient}
 	}
 	last, began, failures := unanswered(errSilent), time.Now(), 0

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"flotilla.example/flotilla.git/clients/go/internal/pb"
@@ -23,6 +24,8 @@ const (
 	othersPatience, othersPatienceIfListed = time.Second, 200 * time.Millisecond
 	// nodesAsked is how many nodes are asked, with the seeds, whether they still have the caller's name.
 	nodesAsked = 8
+	// askedAtOnce is well within the usual limit on files.
+	askedAtOnce = 256
 	// noRoutes, as the version that a caller has, gets a reply that lists no shard.
 	noRoutes = math.MaxUint64
 )
@@ -54,6 +57,7 @@ func parseAddress(parts []string) (name string, seeds []string, _ error) {
 
 // orBetter returns the routes to go by, given that first came first. A caller with a name takes a node that
 // has that name now, before one that has been renamed since. One with none refuses addresses that disagree.
+// A host name stands for all of its addresses.
 func (c *Client) orBetter(ctx context.Context, first *routes, addrs []string) (*routes, error) {
 	if c.name != "" && first.Name == c.name || c.name == "" && c.clusterID != "" {
 		return first, nil
@@ -64,21 +68,8 @@ func (c *Client) orBetter(ctx context.Context, first *routes, addrs []string) (*
 	}
 	survey, cancel := context.WithTimeout(ctx, min(wait, c.options.Timeout/4))
 	defer cancel()
-	type answer struct {
-		addr  string
-		reply *pb.RoutesReply
-	}
-	others := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == first.source })
-	answers := make(chan answer, len(others))
-	for _, addr := range others {
-		go func() {
-			reply, _ := c.askForRoutes(survey, addr, nil, noRoutes, fetchLimit)
-			answers <- answer{addr, reply}
-		}()
-	}
-	for range others {
-		switch other := <-answers; {
-		case other.reply == nil:
+	for other := range c.survey(survey, addrs, first.source) {
+		switch {
 		case c.name != "" && other.reply.Name == c.name:
 			better, failure := c.fetchRoutes(ctx, other.addr, nil, fetchLimit)
 			if failure != nil {
@@ -91,6 +82,57 @@ func (c *Client) orBetter(ctx context.Context, first *routes, addrs []string) (*
 		}
 	}
 	return first, nil
+}
+
+// A sighting is what the node at one address has said of itself.
+type sighting struct {
+	addr  string
+	reply *pb.RoutesReply
+}
+
+// survey asks every address of the seeds but one, and gives the answers until all have come or ctx ends.
+func (c *Client) survey(ctx context.Context, seeds []string, but string) <-chan sighting {
+	answers, turns := make(chan sighting), make(chan struct{}, askedAtOnce)
+	var seen sync.Map
+	var askers sync.WaitGroup
+	ask := func(addr string) {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+		if reply, failure := c.askForRoutes(ctx, addr, nil, noRoutes, fetchLimit); failure == nil {
+			select {
+			case answers <- sighting{addr, reply}:
+			case <-ctx.Done():
+			}
+		}
+	}
+	for _, seed := range seeds {
+		askers.Go(func() {
+			for _, addr := range expand(ctx, seed) {
+				if _, isAsked := seen.LoadOrStore(addr, true); !isAsked && addr != but {
+					askers.Go(func() { ask(addr) })
+				}
+			}
+		})
+	}
+	go func() {
+		askers.Wait()
+		close(answers)
+	}()
+	return answers
+}
+
+// fetchPastStrangers allows for a refusal of the caller's name or credentials, which speaks for only one
+// address of a host name.
+func (c *Client) fetchPastStrangers(ctx context.Context, seed string, limit time.Duration) (*routes, *pb.Error) {
+	fresh, failure := c.fetchRoutes(ctx, seed, nil, limit)
+	if isAboutTheName(failure) || failure.GetReason() == pb.Error_UNAUTHENTICATED {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if other, isFound := <-c.survey(ctx, []string{seed}, seed); isFound {
+			return c.fetchRoutes(ctx, other.addr, nil, limit)
+		}
+	}
+	return fresh, failure
 }
 
 // agree allows for an upgrade that is being finalized, when only some of a cluster's nodes know its name.

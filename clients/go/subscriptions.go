@@ -13,6 +13,8 @@ import (
 // may then add its share of as much again, or others could always get there first.
 const unreadBytes = 4 << 20
 
+const maxNameBytes = 1 << 10
+
 // Of says what a [Target] names.
 type Of uint8
 
@@ -25,8 +27,8 @@ const (
 // FromNow, as [Target.From], asks only for what is appended from now on.
 const FromNow = math.MaxUint64 - 1
 
-// Any position from endOfLog on means the same.
-const endOfLog = 1 << 62
+// Any position from endOfLog on means the same, and so does the largest whole number that JavaScript holds.
+const endOfLog, largestSafeNumber = 1 << 62, 1<<53 - 1
 
 // A Target is a log to follow, or a key or prefix to watch.
 type Target struct {
@@ -107,7 +109,7 @@ type Subscription struct {
 	shard    uint32
 	place    stage
 	failures uint8 // Since its last event.
-	// A prefix's state is taken whole, since after a pause it would begin again.
+	// A prefix's state, or what a resumed watch lacks of it, is taken whole, since after a pause it would begin again.
 	takesState bool
 }
 
@@ -120,11 +122,18 @@ func (c *Client) Subscriptions() *Subscriptions {
 func (s *Subscriptions) Add(target Target) *Subscription {
 	if target.Of != OfLog {
 		target.From = 0
-	} else if target.From >= endOfLog {
+	} else if target.From >= endOfLog || target.From == largestSafeNumber {
 		target.From = FromNow
 	}
 	added := &Subscription{set: s, target: target, wanted: max(target.From, 1)}
-	s.hub.locked(func() { s.hub.resume(added) })
+	s.hub.locked(func() {
+		// A node would end the stream, which others share, for a far longer one.
+		if len(target.Partition) > maxNameBytes || len(target.Name) > maxNameBytes {
+			added.end(fmt.Errorf("%w: a name may have %d bytes", ErrInvalid, maxNameBytes))
+		} else {
+			s.hub.resume(added)
+		}
+	})
 	return added
 }
 
@@ -208,7 +217,7 @@ func (s *Subscription) offer(event Event) bool {
 	s.credit = max(s.credit-int32(event.bytes()), 0)
 	event.Subscription = s
 	set.events, set.bytes = append(set.events, event), set.bytes+event.bytes()
-	s.takesState = event.Kind == Reset || s.takesState && event.Kind != CaughtUp
+	s.takesState = event.Kind == Reset || s.target.Of == OfPrefix && s.place == catchingUp && event.Kind != CaughtUp
 	if event.Kind != Reset { // A node sends that before it has read anything.
 		s.failures, s.unserved = 0, 0
 	}

@@ -2,6 +2,7 @@ package flotilla_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -238,4 +239,46 @@ func TestAFollowerOfADroppedRoomGetsTheRestoredRecordsThatItLacks(t *testing.T) 
 	if !slices.Equal(got, positions[1:]) {
 		t.Fatalf("got %v of %v", got, positions)
 	}
+}
+
+func TestWatchesThatShareASetAllCatchUpThoughItIsReadLate(t *testing.T) {
+	const rooms, keys = 100, 60
+	client := startCluster(t, "--nodes", "1").connect(flotilla.Options{Timeout: time.Minute})
+	set := client.Subscriptions()
+	for room := range rooms {
+		set.Add(flotilla.Target{Partition: fmt.Sprint(room), Of: flotilla.OfPrefix})
+		for next(t, set).Kind != flotilla.CaughtUp {
+		}
+	}
+	var batch flotilla.Batch
+	for key := range keys {
+		batch.Mutations = append(batch.Mutations, flotilla.Put(fmt.Sprint(key), make([]byte, 4000)))
+	}
+	for room := range rooms {
+		must(client.Write(t.Context(), fmt.Sprint(room), batch))
+	}
+	seen := map[string]bool{}
+	for given := 0; len(seen) < rooms*keys; given++ {
+		if event := next(t, set); event.Kind == flotilla.Changed {
+			seen[event.Subscription.Partition()+"/"+event.Item.Key] = true
+		}
+		if given%10 == 0 {
+			time.Sleep(time.Millisecond) // It is slower than the node.
+		}
+		if given > 2*rooms*keys {
+			t.Fatalf("%d events have brought only %d keys", given, len(seen))
+		}
+	}
+}
+
+func TestAFollowFromJavaScriptsLargestNumberBeginsAtTheEndAndAHugeNameDoesNotEndIt(t *testing.T) {
+	client := startCluster(t, "--nodes", "1").connect(flotilla.Options{Timeout: time.Minute})
+	set := client.Subscriptions()
+	set.Add(flotilla.Target{Partition: "room", Name: "log", From: 1<<53 - 1})
+	equal(t, next(t, set).Kind, flotilla.CaughtUp)
+	for _, err := range client.Follow(t.Context(), "room", string(make([]byte, 17<<20)), 0) {
+		equal(t, errors.Is(err, flotilla.ErrInvalid), true)
+	}
+	position := must(client.Append(t.Context(), "room", "log", nil))
+	equal(t, next(t, set).Record.Position, position)
 }

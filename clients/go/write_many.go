@@ -2,11 +2,9 @@ package flotilla
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
-)
 
-const writesAtOnce = 1024
+	"google.golang.org/protobuf/proto"
+)
 
 // A PartitionBatch is one write of [Client.WriteMany].
 type PartitionBatch struct {
@@ -24,15 +22,18 @@ type Outcome struct {
 // and fails by itself. They are concurrent, so even two of one partition may take effect in either order.
 func (c *Client) WriteMany(ctx context.Context, batches ...PartitionBatch) []Outcome {
 	outcomes := make([]Outcome, len(batches))
-	var begun atomic.Int64
-	var writers sync.WaitGroup
-	for range min(len(batches), writesAtOnce) {
-		writers.Go(func() {
-			for i := begun.Add(1) - 1; i < int64(len(batches)); i = begun.Add(1) - 1 {
-				outcomes[i].Effects, outcomes[i].Err = c.Write(ctx, batches[i].Partition, batches[i].Batch)
-			}
+	c.each(len(batches), func(m *many, i int) {
+		batch, outcome, bytes := batches[i], &outcomes[i], 0
+		for _, mutation := range batch.Mutations {
+			bytes += proto.Size(mutation.encoded)
+		}
+		outcome.Err = m.do(ctx, batch.Partition, bytes, func() (err error) {
+			outcome.Effects, err = c.Write(ctx, batch.Partition, batch.Batch)
+			return err
 		})
-	}
-	writers.Wait()
+		if outcome.Err == errGivenUp {
+			outcome.Err = &WriteError{ID: batch.ID, Err: errGivenUp}
+		}
+	})
 	return outcomes
 }

@@ -6,7 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from .errors import ABOUT_THE_NAME, CLOSED, RETRYABLE, Error, exception_for, unanswered
+from .errors import ABOUT_THE_NAME, CLOSED, FINAL, Error, exception_for, unanswered
 from .nodes import Nodes
 from .pipeline import Pipeline
 from .rpc import Connection, Failure
@@ -30,7 +30,12 @@ class Attempts:
     async def dial(self) -> Connection:
         self.check_open()
         self.addr, self.is_served = next(self.addrs), False
-        return await self.nodes.dialer.dial_within(self.addr, self.to_connect)
+        connection = await self.nodes.dialer.dial_within(self.addr, self.to_connect)
+        if self.pipeline.is_closed:
+            connection.close()
+        self.check_open()
+        self.pipeline.own_connections.add(connection)
+        return connection
 
     def check_open(self) -> None:
         if self.pipeline.is_closed:
@@ -50,8 +55,9 @@ class Attempts:
 
     async def after(self, failure: Failure) -> None:
         """Raises unless another node is worth asking."""
+        self.check_open()
         error = failure.error
-        is_final = error.reason not in RETRYABLE
+        is_final = error.reason in FINAL
         if error.reason in ABOUT_THE_NAME:
             self.refused = self.refused or time.monotonic()
             is_final = self.nodes.believes(error, self.refused)

@@ -8,7 +8,7 @@ from datetime import datetime, timedelta
 from typing import Any
 from uuid import UUID
 
-from .batch import Batch, Data, to_bytes, to_condition, to_ms
+from .batch import Batch, Data, copying, refusing_bad_arguments, to_bytes, to_condition, to_ms
 from .call import (
     APPEND, BATCH, BATCH_IF, GET, LIST_LOGS, LIST_PARTITIONS, PUT, READ, READ_LOG, REVERSE_SCAN,
     SCAN, Method,
@@ -17,7 +17,7 @@ from .changes import ChangeBatch, feed
 from .errors import CLOSED, Error, exception_for
 from .follow import Hub
 from .ids import new_id_bytes
-from .many import ManyReads
+from .many import Many, Part
 from .groups import AsyncMember, Group, at_any_node, to_group
 from .pipeline import Pipeline
 from .queries import Answer, Get, Query, ReadLog
@@ -29,7 +29,18 @@ from .v1 import feed_pb2, groups_pb2
 from .v1 import store_pb2 as pb
 from .v1 import subscribe_pb2 as wire
 
-WRITES_AT_ONCE = 1024
+
+def to_call(partition: Data, batch: Batch, request_id: UUID | None = None) -> tuple[Method, Any, bool]:
+    """The method and the request for a batch, and whether its id was made here."""
+    fields: dict[str, Any] = {
+        "partition": to_bytes(partition),
+        "request_id": new_id_bytes() if request_id is None else request_id.bytes,
+        "mutations": batch.mutations,
+    }
+    guards = [guard for guard in batch.guards if isinstance(guard, pb.Guard)]
+    if len(guards) == len(batch.guards):
+        return BATCH, pb.BatchRequest(guards=guards, **fields), request_id is None
+    return BATCH_IF, pb.BatchIfRequest(conditions=map(to_condition, batch.guards), **fields), request_id is None
 
 
 class AsyncClient:
@@ -113,18 +124,10 @@ class AsyncClient:
         until you get success, GUARD_FAILED, NOT_A_COUNTER, COUNTER_OVERFLOW, NO_SUCH_RECORD or
         TIME_OUT_OF_ORDER.
         """
-        fields: dict[str, Any] = {
-            "partition": to_bytes(partition),
-            "request_id": request_id.bytes if request_id else new_id_bytes(),
-            "mutations": batch.mutations,
-        }
-        guards = [guard for guard in batch.guards if isinstance(guard, pb.Guard)]
-        if len(guards) == len(batch.guards):
-            plain = pb.BatchRequest(guards=guards, **fields)
-            reply = await self._pipeline.call(BATCH, plain, is_own_id=not request_id)
-        else:
-            request = pb.BatchIfRequest(conditions=map(to_condition, batch.guards), **fields)
-            reply = await self._pipeline.call(BATCH_IF, request, is_own_id=not request_id)
+        return await self._write(*to_call(partition, batch, request_id))
+
+    async def _write(self, method: Method, request: Any, is_own_id: bool) -> list[Effect]:
+        reply = await self._pipeline.call(method, request, is_own_id)
         return [Effect(each.version, each.counter) for each in reply.effects or [reply]]
 
     async def put(
@@ -217,6 +220,7 @@ class AsyncClient:
         reply = await self._pipeline.call(GET, request)
         return Item(request.key, reply.value, reply.version) if reply.found else None
 
+    @copying
     async def scan(
         self,
         partition: Data,
@@ -310,26 +314,27 @@ class AsyncClient:
         Each fails by itself: its `Error` is returned in place of its effects. They are concurrent, so even two of
         one partition may take effect in either order.
         """
-        outcomes: dict[int, list[Effect] | Error] = {}
-        queue = list(enumerate(writes))[::-1]
 
-        async def write_in_turn() -> None:
-            while queue:
-                at, arguments = queue.pop()
-                try:
-                    outcomes[at] = await self.write(*arguments)
-                except Error as error:
-                    outcomes[at] = error
+        def prepare(arguments: Any) -> Part:
+            method, request, is_own_id = to_call(*arguments)
+            return Part(request.partition, request.ByteSize(), lambda: self._write(method, request, is_own_id))
 
-        await asyncio.gather(*(write_in_turn() for _ in range(min(len(queue), WRITES_AT_ONCE))))
-        return [outcomes[at] for at in range(len(outcomes))]
+        return await Many(self._pipeline, prepare).run(list(writes))
 
     async def read_many(self, queries: Iterable[Query]) -> list[Answer]:
         """Answers a `Get`, `Scan` or `ReadLog` of any partition for each query, in order.
 
         Each is linearizable, and fails, by itself: its `Error` is returned in place of its answer.
         """
-        return await ManyReads(self._pipeline, self._answer).read_all(list(queries))
+
+        async def answer(query: Query) -> Answer:
+            with refusing_bad_arguments():
+                return await self._answer(query)
+
+        def prepare(query: Query) -> Part:
+            return Part(to_bytes(query.partition), 0, lambda: answer(query))
+
+        return await Many(self._pipeline, prepare).run(list(queries))
 
     async def _answer(self, query: Query) -> Answer:
         if isinstance(query, Get):
@@ -338,12 +343,14 @@ class AsyncClient:
             return await self.read_log(**query._asdict())
         return [item async for page in self._pages(*query) for item in page]
 
+    @copying
     async def logs(self, partition: Data) -> AsyncGenerator[bytes, None]:
         """The names of a partition's logs that have a record, in no promised order."""
         async for page in self._log_names(partition):
             for name in page:
                 yield name
 
+    @copying
     async def partitions(self, prefix: Data = b"") -> AsyncGenerator[bytes, None]:
         """Those that start with `prefix`, lie within the caller's own prefixes, and hold anything.
 
@@ -369,6 +376,7 @@ class AsyncClient:
                 return
             request.cursor = reply.next
 
+    @copying
     async def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
         edits: bool = False,
@@ -388,6 +396,7 @@ class AsyncClient:
                 if heartbeats and not batch:
                     yield None
 
+    @copying
     async def watch(
         self, partition: Data, key: Data, *, prefix: bool = False, heartbeats: bool = False
     ) -> AsyncGenerator[Watched | None, None]:
@@ -403,6 +412,7 @@ class AsyncClient:
                 if not batch:
                     yield None
 
+    @copying
     def changes(
         self, cursor: bytes = b"", *, prefix: Data = b"", slice: int = 0, slices: int = 1,
         awaits_expiry: bool = False,
@@ -436,7 +446,7 @@ class AsyncClient:
 
     async def groups(self) -> list[Group]:
         """The consumer groups that the user may see, in order of name."""
-        reply = await at_any_node(self._pipeline, "ListGroups", groups_pb2.ListGroupsRequest())
+        reply = await at_any_node(self._pipeline, "ListGroups", groups_pb2.ListGroupsRequest(), only_reads=True)
         return [to_group(it) for it in groups_pb2.ListGroupsReply.FromString(reply).groups]
 
     async def reset_group(self, name: str, *, from_now: bool = False) -> None:

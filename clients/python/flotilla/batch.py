@@ -1,7 +1,10 @@
 """Guards and writes in one partition, all or nothing."""
 
+import functools
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import datetime, timedelta
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 from .errors import Error
 from .results import EPOCH
@@ -13,6 +16,8 @@ ABSENT = 0
 MAX_OPERATIONS, MAX_BYTES = 4096, 4 << 20
 
 Data = bytes | str
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 def to_bytes(data: Data) -> bytes:
@@ -21,6 +26,28 @@ def to_bytes(data: Data) -> bytes:
     if not isinstance(data, (bytes, bytearray, memoryview)):  # Protobuf would take None for b"".
         raise TypeError(f"a name or a value is str or bytes, not {type(data).__name__}")
     return bytes(data)
+
+
+def copying(method: Callable[P, T]) -> Callable[P, T]:
+    """For a generator, which reads its arguments late. The caller may have filled a buffer anew by then."""
+
+    def copy(value: Any) -> Any:
+        return bytes(value) if isinstance(value, (bytearray, memoryview)) else value
+
+    @functools.wraps(method)
+    def call(*args: P.args, **options: P.kwargs) -> T:
+        return method(*map(copy, args), **{name: copy(it) for name, it in options.items()})
+
+    return call
+
+
+@contextmanager
+def refusing_bad_arguments() -> Iterator[None]:
+    """For one part of a call of many, which must fail by itself."""
+    try:
+        yield
+    except (TypeError, ValueError, AttributeError, OverflowError) as cause:
+        raise Error("INVALID", str(cause)) from cause
 
 
 def to_ms(time: datetime) -> int:

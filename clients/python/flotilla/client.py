@@ -9,14 +9,15 @@ import weakref
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from uuid import UUID
 
 from .async_client import AsyncClient
-from .batch import Data
+from .batch import Batch, Data, copying
 from .changes import Change, ChangeBatch
 from .groups import AsyncMember
 from .errors import CLOSED, Error
 from .queries import Answer, Query
-from .results import Item, Record, Rewound, Trimmed, Watched
+from .results import Effect, Item, Record, Rewound, Trimmed, Watched
 from .rpc import File
 
 P = ParamSpec("P")
@@ -234,20 +235,27 @@ class Client:
     trim = blocking(AsyncClient.trim)
     set_max_age = blocking(AsyncClient.set_max_age)
     get = blocking(AsyncClient.get)
-    write_many = blocking(AsyncClient.write_many)
     groups = blocking(AsyncClient.groups)
     reset_group = blocking(AsyncClient.reset_group)
     delete_group = blocking(AsyncClient.delete_group)
     read = blocking(AsyncClient.read)
     read_log = blocking(AsyncClient.read_log)
 
+    # A generator that is given to these must run on this thread, since it may use the client.
+
+    def write_many(
+        self, writes: Iterable[tuple[Data, Batch] | tuple[Data, Batch, UUID]]
+    ) -> list[list[Effect] | Error]:
+        """See `AsyncClient.write_many`."""
+        return self._runner.run(self._runner.client.write_many(list(writes)))
+
     def read_many(self, queries: Iterable[Query]) -> list[Answer]:
         """See `AsyncClient.read_many`."""
-        # A generator must run on this thread, since it may use the client.
         return self._runner.run(self._runner.client.read_many(list(queries)))
 
     # These cross between the threads a page at a time.
 
+    @copying
     def scan(
         self,
         partition: Data,
@@ -263,16 +271,19 @@ class Client:
         for page in self._runner.iterate(pages):
             yield from page
 
+    @copying
     def logs(self, partition: Data) -> Generator[bytes, None, None]:
         """See `AsyncClient.logs`."""
         for page in self._runner.iterate(self._runner.client._log_names(partition)):
             yield from page
 
+    @copying
     def partitions(self, prefix: Data = b"") -> Generator[bytes, None, None]:
         """See `AsyncClient.partitions`."""
         for page in self._runner.iterate(self._runner.client._partition_names(prefix)):
             yield from page
 
+    @copying
     def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False,
         edits: bool = False,
@@ -284,6 +295,7 @@ class Client:
             if heartbeats and not batch:
                 yield None
 
+    @copying
     def watch(
         self, partition: Data, key: Data, *, prefix: bool = False, heartbeats: bool = False
     ) -> Generator[Watched | None, None, None]:
@@ -303,6 +315,7 @@ class Client:
             name, prefix=prefix, log=log, from_now=from_now, batch_bytes=batch_bytes, member=member
         ))
 
+    @copying
     def changes(
         self, cursor: bytes = b"", *, prefix: Data = b"", slice: int = 0, slices: int = 1,
         awaits_expiry: bool = False,

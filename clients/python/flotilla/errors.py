@@ -13,6 +13,8 @@ RETRYABLE = {
     pb.Error.UNSPECIFIED, pb.Error.NOT_LEADER, pb.Error.NO_QUORUM, pb.Error.OVERLOADED,
     pb.Error.DEADLINE_PASSED, pb.Error.INTERRUPTED,
 }
+# Any other is tried again, even one from a later release.
+FINAL = set(pb.Error.Reason.values()) - RETRYABLE
 # A node of another history may take the name that these refuse.
 ABOUT_THE_NAME = {pb.Error.UNKNOWN_NAME, pb.Error.RENAMED}
 CLOSED = "CLOSED", "the client is closed"
@@ -79,7 +81,7 @@ class OutcomeUnknown(Error):
 
 
 def may_pass(error: Error) -> bool:
-    return error.reason in map(pb.Error.Reason.Name, RETRYABLE)
+    return error.reason.isdigit() or error.reason in map(pb.Error.Reason.Name, RETRYABLE)
 
 
 def is_about_the_name(error: Error) -> bool:

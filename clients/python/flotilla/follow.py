@@ -126,7 +126,9 @@ class Hub:
                 except Error as error:
                     scout.failures += 1
                     for each in waiters():
-                        if self.is_overdue(each) if may_pass(error) else each is scout:
+                        # A refusal of the name holds for the whole shard.
+                        is_refused = is_about_the_name(error) or (each is scout and not may_pass(error))
+                        if is_refused or (may_pass(error) and self.is_overdue(each)):
                             each.end(error)
                     continue
                 self.routes[self.shard_of(scout)] = stream

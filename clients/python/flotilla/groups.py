@@ -119,26 +119,26 @@ class AsyncMember:
         call.close()
 
 
-async def at_any_node(pipeline: Pipeline, method: str, request: Message) -> bytes:
-    attempts, patience = Attempts(pipeline, 0), SILENT_SECONDS
-    change_id, is_in_doubt = getattr(request, "change_id", 0), False
-    while True:
-        was_sent = False
-        try:
-            with closing(await attempts.dial()) as connection:
-                was_sent = True
-                return await connection.unary(method, request.SerializeToString(), patience, "Groups")
-        except Failure as failure:
-            # A reset from now visits every shard.
-            patience *= 2
-            is_in_doubt |= was_sent and failure.error.outcome == pb.Error.OUTCOME_UNKNOWN
+async def at_any_node(pipeline: Pipeline, method: str, request: Message, only_reads: bool = False) -> bytes:
+    """It owns the doubt of every call that is no write. However such a call ends, that is looked at."""
+    attempts, patience, is_in_doubt = Attempts(pipeline, 0), SILENT_SECONDS, False
+    try:
+        while True:
+            was_in_doubt = is_in_doubt
             try:
+                with closing(await attempts.dial()) as connection:
+                    is_in_doubt = not only_reads
+                    return await connection.unary(method, request.SerializeToString(), patience, "Groups")
+            except Failure as failure:
+                if failure.error.outcome == pb.Error.NOT_APPLIED:
+                    is_in_doubt = was_in_doubt
+                patience *= 2  # A reset from now visits every shard.
                 await attempts.after(failure)
-            except Error as error:
-                # The group keeps an INVALID, which so holds for every attempt.
-                if change_id and is_in_doubt and error.reason != "INVALID":
-                    raise error.in_doubt(change_id.to_bytes(16, "big")) from None
-                raise
+    except Error as error:
+        # The group keeps an INVALID, which so holds for every attempt.
+        if is_in_doubt and error.reason != "INVALID":
+            raise error.in_doubt(getattr(request, "change_id", 0).to_bytes(16, "big")) from None
+        raise
 
 
 def to_group(it: wire.Group) -> Group:

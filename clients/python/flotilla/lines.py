@@ -11,7 +11,7 @@ from time import monotonic
 from typing import TYPE_CHECKING
 
 from .call import REFUSED, Call
-from .errors import RETRYABLE
+from .errors import FINAL
 from .link import NEVER, Link
 from .retry import backoff
 from .v1 import store_pb2 as pb
@@ -120,7 +120,7 @@ class Lines:
         """Call before it is acted on. Any reply but a refusal shows that the node has room."""
         reason = reply.error.reason if reply.HasField("error") else None
         if reason != pb.Error.OVERLOADED and (line := self.by_id.get(self.id_of(link.addr, call))):
-            self.advance(line, CALLS_PER_REDIRECT if reason in RETRYABLE else CALLS_PER_ANSWER, now)
+            self.advance(line, CALLS_PER_ANSWER if reason is None or reason in FINAL else CALLS_PER_REDIRECT, now)
 
     def tend(self, now: float) -> None:
         """Each tick lets one call go, so that a line with none in flight goes on. A lost node's lines let all go."""

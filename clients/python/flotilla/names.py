@@ -75,6 +75,19 @@ async def resolve(host: str) -> list[str]:
     return ips[first:] + ips[:first]
 
 
+async def expand(seed: str) -> list[str]:
+    """A host name stands for all of its addresses, which may be of different nodes.
+
+    Returns each as HOST:PORT, or just `seed` unless it has several. Keep them for one operation only,
+    since nodes move.
+    """
+    host, port = split(seed)
+    with contextlib.suppress(OSError):
+        if len(ips := await resolve(host)) > 1:
+            return [f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}" for ip in ips]
+    return [seed]
+
+
 def split(addr: str) -> tuple[str, str]:
     """The host and the port of HOST:PORT."""
     host, _, port = addr.rpartition(":")

@@ -9,6 +9,7 @@ import re
 from collections.abc import Sequence
 
 from .errors import Error
+from .names import expand
 from .routes import NO_ROUTES, Routes, ask, fetch
 from .rpc import Dialer, Failure
 from .v1 import store_pb2 as pb
@@ -16,6 +17,8 @@ from .v1 import store_pb2 as pb
 # How long the other addresses have to answer, once one has. A caller with no name waits less if the
 # cluster that has answered lists them all as its own nodes.
 PATIENCE, PATIENCE_IF_LISTED = 1, 0.2
+# Well within the usual limit on files.
+ASKED_AT_ONCE = 256
 
 
 def parse_address(parts: str | Sequence[str]) -> tuple[str, list[str]]:
@@ -41,37 +44,45 @@ async def or_better(dialer: Dialer, first: Routes, addrs: Sequence[str], timeout
     """The routes to go by, given that `first` came first. Raises `Error` or `Failure`.
 
     A caller with a name takes a node that has that name now, before one that has been renamed since.
-    One with none refuses addresses that disagree.
+    One with none refuses addresses that disagree. A host name stands for all of its addresses.
     """
 
-    async def identify(addr: str) -> tuple[str, pb.RoutesReply | None]:
-        with contextlib.suppress(Failure):
-            return addr, await ask(dialer, addr, NO_ROUTES)
-        return addr, None
+    answers, seen = asyncio.Queue[tuple[str, pb.RoutesReply] | None](), {first.source}
+    turns = asyncio.Semaphore(ASKED_AT_ONCE)
+
+    async def identify(addr: str) -> None:
+        if addr not in seen:
+            seen.add(addr)
+            async with turns:
+                with contextlib.suppress(Failure):
+                    answers.put_nowait((addr, await ask(dialer, addr, NO_ROUTES)))
+
+    async def survey(seed: str) -> None:
+        await asyncio.gather(*map(identify, await expand(seed)), return_exceptions=True)
 
     if dialer.name and first.name == dialer.name:
         return first
     is_listed = not dialer.name and first.advertised.issuperset(addrs)
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + min(PATIENCE_IF_LISTED if is_listed else PATIENCE, timeout / 4)
-    asked = {asyncio.create_task(identify(addr)) for addr in addrs if addr != first.source}
+    patience = min(PATIENCE_IF_LISTED if is_listed else PATIENCE, timeout / 4)
+    timer = asyncio.get_running_loop().call_later(patience, answers.put_nowait, None)
+    asked = asyncio.gather(*map(survey, addrs), return_exceptions=True)
+    asked.add_done_callback(lambda _: answers.put_nowait(None))
     try:
-        while asked and (left := deadline - loop.time()) > 0:
-            done, asked = await asyncio.wait(asked, timeout=left, return_when=asyncio.FIRST_COMPLETED)
-            for addr, other in (task.result() for task in done):
-                if other and dialer.name and other.name == dialer.name:
-                    return await fetch(dialer, addr)
-                if other and not dialer.name and not agree(first, other):
-                    raise Error(
-                        "ADDRESSES_DISAGREE",
-                        f"{owner(first.source, first)}, but {owner(addr, other)}; put the name of the one "
-                        "that you mean before them, as in NAME@HOST:PORT, or leave out the wrong address",
-                    )
+        while answer := await answers.get():
+            addr, other = answer
+            if dialer.name and other.name == dialer.name:
+                return await fetch(dialer, addr)
+            if not dialer.name and not agree(first, other):
+                raise Error(
+                    "ADDRESSES_DISAGREE",
+                    f"{owner(first.source, first)}, but {owner(addr, other)}; put the name of the one "
+                    "that you mean before them, as in NAME@HOST:PORT, or leave out the wrong address",
+                )
         return first
     finally:
-        for task in asked:
-            task.cancel()
-        await asyncio.gather(*asked, return_exceptions=True)
+        timer.cancel()
+        asked.cancel()
+        await asyncio.gather(asked, return_exceptions=True)
 
 
 def agree(first: Routes, other: pb.RoutesReply) -> bool:

@@ -22,16 +22,20 @@ UNREAD_BYTES = 4 << 20
 # Of the adds that have had no event yet. More would fill the connection's window, which calls share.
 MOST_UNHEARD_BYTES = 256 << 10
 MOST_CANCELS = 16 << 10
-# Any position from here on means the end of a log.
-END_OF_LOG = 1 << 62
+MAX_NAME_BYTES = 1 << 10
+# Any position from the first on means the end of a log, and so does the largest whole number that JavaScript holds.
+END_OF_LOG, LARGEST_SAFE_NUMBER = 1 << 62, (1 << 53) - 1
 
 Stage = enum.Enum("Stage", "PAUSED WAITING UNSENT UNHEARD CATCHING_UP LIVE ENDED")
 
 
 class Subscription:
     def __init__(self, wanted: wire.Subscription):
+        # A node would end the stream, which others share, for a far longer one.
+        if max(map(len, (wanted.partition, wanted.log, wanted.key, wanted.prefix))) > MAX_NAME_BYTES:
+            raise Error("INVALID", f"a name may have {MAX_NAME_BYTES} bytes")
         self.wanted, self.stage, self.shard, self.id = wanted, Stage.PAUSED, -1, 0
-        if getattr(wanted, "from") >= END_OF_LOG:
+        if (start := getattr(wanted, "from")) >= END_OF_LOG or start == LARGEST_SAFE_NUMBER:
             wanted.from_now = True
         # One past everything that has been queued, and its history. A watch with 0 has no cursor.
         self.next_position: int = getattr(wanted, "from")

@@ -2,7 +2,7 @@
 
 import json
 import unittest
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from flotilla import Batch, Error
@@ -30,3 +30,8 @@ class BatchTest(unittest.TestCase):
                         self.assertEqual(send(timedelta(microseconds=case["micros"])), case[field])
                     except Error as error:
                         self.assertEqual((error.reason, None), ("INVALID", case[field]))
+
+    def test_times_are_sent_as_by_every_other_client(self):
+        for case in json.loads((Path(__file__).parents[2] / "durations.json").read_text())["times"]:
+            time = datetime.fromtimestamp(0, timezone.utc) + timedelta(microseconds=case["micros"])
+            self.assertEqual(Batch().append("log", "", time=time).mutations[0].append_at.time_ms, case["time_ms"])

@@ -33,3 +33,17 @@ class FollowTest(unittest.TestCase):
             positions.append(store.append("room", "log", "new"))
             records = (it.position for it in itertools.islice(follow, 60) if it)
             self.assertEqual(list(itertools.islice(records, 3)), positions[1:])
+
+    def test_a_follow_keeps_to_its_names_and_takes_javascripts_largest_number_for_the_end(self):
+        cluster = LocalCluster("--nodes", "1")
+        self.addCleanup(cluster.close)
+        with flotilla.Client(cluster.addrs, timeout=60) as store:
+            name = bytearray(b"first")
+            follow = store.follow(name, "log", 2**53 - 1, heartbeats=True)
+            name[:] = b"other"
+            self.assertIsNone(next(follow))
+            with self.assertRaisesRegex(flotilla.Error, "a name may have"):
+                next(store.follow("room", bytes(17 << 20)))
+            for room in "other", "first":
+                store.append(room, "log", room)
+            self.assertEqual(next((it.value for it in itertools.islice(follow, 30) if it), None), b"first")

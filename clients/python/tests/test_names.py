@@ -43,3 +43,15 @@ class NamesTest(unittest.IsolatedAsyncioTestCase):
                 self.addCleanup(socket.create_server((ip, port)).close)
             with mock.patch("socket.getaddrinfo", return_value=answer(*ips, "127.0.0.1")):
                 await connect(f"all.test:{port}")
+
+    async def test_a_name_that_leads_to_two_clusters_is_refused(self):
+        async with FakeNode() as ours:
+            port, theirs = int(ours.addr.split(":")[1]), FakeNode()
+            routes = ours.routes()
+            routes.cluster_id, theirs.routes = 2, lambda: routes
+            server = await asyncio.get_running_loop().create_server(theirs.session, "127.0.5.1", port)
+            self.addCleanup(server.close)
+            with mock.patch("socket.getaddrinfo", return_value=answer("127.0.5.1", "127.0.0.1")):
+                with self.assertRaisesRegex(flotilla.Error, "ADDRESSES_DISAGREE"):
+                    for _ in range(20):  # On a busy machine the other may answer too late.
+                        await connect(f"both.test:{port}")
