@@ -7,7 +7,7 @@ package=target/node/package
 
 cargo build --release --locked --manifest-path clients/bindings/Cargo.toml --target-dir target/bindings
 mkdir -p "$package/dist"
-rsync --archive --delete --exclude /dist clients/node/ LICENSE "$package"
+rsync --archive --delete --exclude /dist clients/node/ clients/durations.json LICENSE "$package"
 target/node/node_modules/.bin/tsc --project "$package"
 [[ $(uname) == Darwin ]] && suffix=dylib || suffix=so
 # A new file, since a running program may have the old one mapped.

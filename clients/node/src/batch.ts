@@ -1,5 +1,5 @@
 import type { Check, Mutation } from "./native";
-import { type Data, data, milliseconds, optional, signed, unsigned } from "./values";
+import { type Data, data, duration, moment, optional, refuseGuards, signed, unsigned } from "./values";
 
 /** As a guard's version, it means that the key must be absent. */
 export const ABSENT = 0n;
@@ -41,11 +41,13 @@ export class Batch {
   }
 
   /** With `ttlMs`, the key is absent some time after that has passed, and never before. */
-  put(key: Data, value: Data, { ttlMs }: { ttlMs?: number } = {}): this {
-    return this.#add({ type: "Put", key: data("key", key), value: data("value", value), ttlMs: optional(ttlMs, (it) => milliseconds("TTL", it)) });
+  put(key: Data, value: Data, options: { ttlMs?: number } = {}): this {
+    refuseGuards(options);
+    return this.#add({ type: "Put", key: data("key", key), value: data("value", value), ttlMs: optional(options.ttlMs, (it) => duration("TTL", it)) });
   }
 
-  delete(key: Data): this {
+  delete(key: Data, options?: never): this {
+    refuseGuards(options);
     return this.#add({ type: "Delete", key: data("key", key) });
   }
 
@@ -55,8 +57,9 @@ export class Batch {
   }
 
   /** `time` is for imports. It must be no earlier than that of the log's last record, and not in the future. */
-  append(log: Data, record: Data, { time }: { time?: Date | number } = {}): this {
-    return this.#add({ type: "Append", log: data("log", log), record: data("record", record), timeMs: optional(time, (it) => milliseconds("time", it)) });
+  append(log: Data, record: Data, options: { time?: Date | number } = {}): this {
+    refuseGuards(options);
+    return this.#add({ type: "Append", log: data("log", log), record: data("record", record), timeMs: optional(options.time, moment) });
   }
 
   /** Drops the records at positions below `before`. */
@@ -66,7 +69,7 @@ export class Batch {
 
   /** With 0 the log falls back on the cluster's rules, which may trim it. With Infinity it is kept whatever they say. */
   setMaxAge(log: Data, maxAgeMs: number): this {
-    return this.#add({ type: "SetMaxAge", log: data("log", log), maxAgeMs: milliseconds("age", maxAgeMs) });
+    return this.#add({ type: "SetMaxAge", log: data("log", log), maxAgeMs: duration("age", maxAgeMs) });
   }
 
   /** No read returns the record's bytes again. It appends a marker. */

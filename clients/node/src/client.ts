@@ -6,10 +6,12 @@ import type { Group, GroupBatch, GroupOptions } from "./groups";
 import type { Asked, Outcome, Work, Writing } from "./native";
 import { type Answer, type KeyRange, type LogRange, type Query, toAnswer, toAsked } from "./queries";
 import type { Effect, Followed, Item, KeyPage, LogPage, Watched } from "./results";
-import { type Data, count, data, invalid, optional, unsigned } from "./values";
+import { type Data, count, data, invalid, optional, refuseGuards, unsigned } from "./values";
 
 /** As the position to follow from, it asks only for what is appended from now on. */
 export const END = 2n ** 62n;
+
+const UUID_V7 = /^[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[0-9a-f]{4}-?[0-9a-f]{12}$/i;
 
 export interface CallOptions {
   /** Aborting a write leaves its outcome unknown. */
@@ -76,24 +78,32 @@ export class Client {
   }
 
   /** Applies a batch, all or nothing, and gives the effect of each of its writes. */
-  async write(partition: Data, batch: Batch, { requestId, signal }: WriteOptions = {}): Promise<Effect[]> {
-    return (await this.#channel.run<"Written">({ type: "Write", write: writing({ partition, batch, requestId }) }, signal)).effects;
+  write(partition: Data, batch: Batch, options: WriteOptions = {}): Promise<Effect[]> {
+    return this.#write(partition, batch, options);
+  }
+
+  async #write(partition: Data, batch: Batch, options: WriteOptions, guard?: "ifVersion"): Promise<Effect[]> {
+    refuseGuards(options, guard);
+    const write = writing({ partition, batch, requestId: options.requestId });
+    return (await this.#channel.run<"Written">({ type: "Write", write }, options.signal)).effects;
   }
 
   /** Concurrent batches for any partitions, with their outcomes in order. Each is applied by itself, and gives its own error in its place. */
-  async writeMany(writes: readonly Write[], { signal }: CallOptions = {}): Promise<(Effect[] | FlotillaError)[]> {
-    const { outcomes } = await this.#channel.run<"Many">({ type: "WriteMany", writes: writes.map(writing) }, signal);
-    return outcomes.map((it) => (it.type === "Failed" ? new FlotillaError(it.failure) : (it as Outcome & { type: "Written" }).effects));
+  async writeMany(writes: readonly Write[], options: CallOptions = {}): Promise<(Effect[] | FlotillaError)[]> {
+    refuseGuards(options);
+    const checked = writes.map((write) => orError(() => (refuseGuards(write), writing(write))));
+    const { outcomes } = await this.#channel.run<"Many">({ type: "WriteMany", writes: checked.filter(isSound) }, options.signal);
+    return merged(checked, outcomes, (it) => (it as Outcome & { type: "Written" }).effects);
   }
 
   /** Gives the key's new version. With `ifVersion` it fails as GUARD_FAILED unless the key is at that version, or `ABSENT`. */
   async put(partition: Data, key: Data, value: Data, options: WriteOptions & { ifVersion?: bigint; ttlMs?: number } = {}): Promise<bigint> {
-    return (await this.write(partition, guarded(key, options).put(key, value, options), options))[0].version;
+    return (await this.#write(partition, guarded(key, options).put(key, value, { ttlMs: options.ttlMs }), options, "ifVersion"))[0].version;
   }
 
   /** It succeeds even if the key is absent, unless `ifVersion` says otherwise. */
   async delete(partition: Data, key: Data, options: WriteOptions & { ifVersion?: bigint } = {}): Promise<void> {
-    await this.write(partition, guarded(key, options).delete(key), options);
+    await this.#write(partition, guarded(key, options).delete(key), options, "ifVersion");
   }
 
   /** Gives the counter's new value. */
@@ -161,31 +171,37 @@ export class Client {
   }
 
   /** The keys of the range, up to its `limit`. Each page of them comes from one moment. */
-  async *scan(partition: Data, range: KeyRange & CallOptions = {}): AsyncGenerator<Item, void> {
-    const rest = { ...range };
-    while (rest.limit !== 0) {
-      const { items, next } = await this.scanPage(partition, rest);
+  scan(partition: Data, range: KeyRange & CallOptions = {}): AsyncGenerator<Item, void> {
+    // A page's limit must be above 0, but a scan's need not.
+    const { limit, signal } = range;
+    return begun(() => this.#keys(toAsked({ partition, keys: { ...range, limit: limit === 0 ? undefined : limit } }) as Asked & { type: "Scan" }, limit, signal));
+  }
+
+  async *#keys(query: Asked & { type: "Scan" }, limit = Infinity, signal?: AbortSignal): AsyncGenerator<Item, void> {
+    while (limit > 0) {
+      const { items, next } = await this.#channel.run<"Keys">({ type: "Read", query }, signal);
       yield* items;
       if (!next) return;
-      rest[rest.reverse ? "end" : "start"] = next;
-      rest.limit = optional(rest.limit, (it) => it - items.length);
+      limit -= items.length;
+      query = { ...query, [query.reverse ? "end" : "start"]: next, limit: query.limit && limit };
     }
   }
 
   /** Reads of any partitions, with their answers in order. Each is linearizable by itself, and gives its own error in its place. */
   async readMany<const Q extends readonly Query[]>(queries: Q, { signal }: CallOptions = {}): Promise<{ -readonly [At in keyof Q]: Answer<Q[At]> | FlotillaError }> {
-    const { outcomes } = await this.#channel.run<"Many">({ type: "ReadMany", queries: queries.map(toAsked) }, signal);
-    return outcomes.map((it) => (it.type === "Failed" ? new FlotillaError(it.failure) : toAnswer(it))) as never;
+    const checked = queries.map((query) => orError(() => toAsked(query)));
+    const { outcomes } = await this.#channel.run<"Many">({ type: "ReadMany", queries: checked.filter(isSound) }, signal);
+    return merged(checked, outcomes, toAnswer) as never;
   }
 
   /** The names of the partition's logs that have a record, in no promised order. */
-  async *logs(partition: Data, { signal }: CallOptions = {}): AsyncGenerator<Buffer, void> {
-    yield* this.#names({ type: "ListLogs", partition: data("partition", partition) }, signal);
+  logs(partition: Data, { signal }: CallOptions = {}): AsyncGenerator<Buffer, void> {
+    return begun(() => this.#names({ type: "ListLogs", partition: data("partition", partition) }, signal));
   }
 
   /** The names of the partitions that start with `prefix` and hold anything, in no promised order. It visits every shard. */
-  async *partitions(prefix: Data = "", { signal }: CallOptions = {}): AsyncGenerator<Buffer, void> {
-    yield* this.#names({ type: "ListPartitions", prefix: data("prefix", prefix) }, signal);
+  partitions(prefix: Data = "", { signal }: CallOptions = {}): AsyncGenerator<Buffer, void> {
+    return begun(() => this.#names({ type: "ListPartitions", prefix: data("prefix", prefix) }, signal));
   }
 
   async *#names(query: Asked & { cursor?: Data }, signal?: AbortSignal): AsyncGenerator<Buffer, void> {
@@ -202,43 +218,41 @@ export class Client {
    * records and markers. It begins when it is first asked for a record, and carries on by itself after a failover.
    * It throws if it is refused for good, or if no node has served it for the client's timeout.
    */
-  async *follow(partition: Data, log: Data, { from = 0n, edits = false, signal }: CallOptions & { from?: bigint; edits?: boolean } = {}): AsyncGenerator<Followed, void> {
-    const work: Work = { type: "Follow", partition: data("partition", partition), log: data("log", log), from: unsigned("position", from), edits };
-    for await (const { events } of this.#channel.batches<"Events">(work, signal)) {
-      for (const event of events) {
-        this.#channel.check(signal);
-        if (event.kind !== "caughtUp") yield event as Followed;
-      }
-    }
+  follow(partition: Data, log: Data, { from = 0n, edits = false, signal }: CallOptions & { from?: bigint; edits?: boolean } = {}): AsyncGenerator<Followed, void> {
+    return begun(() => {
+      const work: Work = { type: "Follow", partition: data("partition", partition), log: data("log", log), from: unsigned("position", from), edits };
+      return this.#channel.source<"Events", Followed>(work, signal, ({ events }) => events.filter((it) => it.kind !== "caughtUp") as Followed[]);
+    });
   }
 
   /** A key's state and then its changes, or with `prefix` those of every key that starts with `key`. It throws as `follow` does. */
-  async *watch(partition: Data, key: Data, { prefix = false, signal }: CallOptions & { prefix?: boolean } = {}): AsyncGenerator<Watched, void> {
-    const work: Work = { type: "Watch", partition: data("partition", partition), key: data("key", key), isPrefix: prefix };
-    for await (const { events } of this.#channel.batches<"Events">(work, signal)) {
-      for (const event of events) {
-        this.#channel.check(signal);
-        yield event as Watched;
-      }
-    }
+  watch(partition: Data, key: Data, { prefix = false, signal }: CallOptions & { prefix?: boolean } = {}): AsyncGenerator<Watched, void> {
+    return begun(() => {
+      const work: Work = { type: "Watch", partition: data("partition", partition), key: data("key", key), isPrefix: prefix };
+      return this.#channel.source<"Events", Watched>(work, signal, ({ events }) => events as Watched[]);
+    });
   }
 
   /** All that the cluster holds, and then each change. A batch, if only an empty one, comes about every second. It throws as `follow` does. */
-  async *changes({ cursor, prefix = "", slice = 0, slices = 1, awaitsExpiry = false, signal }: FeedOptions = {}): AsyncGenerator<ChangeBatch, void> {
-    const share = { slice: count("slice", slice), slices: count("number of slices", slices) };
-    const work: Work = { type: "Feed", cursor: optional(cursor, (it) => data("cursor", it)), prefix: data("prefix", prefix), ...share, awaitsExpiry };
-    const progress = new Progress();
-    for await (const batch of this.#channel.batches<"Changes">(work, signal)) yield progress.pass(batch);
+  changes({ cursor, prefix = "", slice = 0, slices = 1, awaitsExpiry = false, signal }: FeedOptions = {}): AsyncGenerator<ChangeBatch, void> {
+    return begun(() => {
+      const share = { slice: count("slice", slice), slices: count("number of slices", slices) };
+      const work: Work = { type: "Feed", cursor: optional(cursor, (it) => data("cursor", it, Infinity)), prefix: data("prefix", prefix), ...share, awaitsExpiry };
+      const progress = new Progress();
+      return this.#channel.source<"Changes", ChangeBatch>(work, signal, (batch) => [progress.pass(batch)]);
+    });
   }
 
   /** A member's share of the group's changes. A batch, if only an empty one, comes about every second. Ending the loop leaves the group. It throws as `follow` does. */
-  async *group(group: string, { prefix = "", log, fromNow = false, batchBytes = 0, member = "", signal }: GroupOptions = {}): AsyncGenerator<GroupBatch, void> {
-    const scope = { prefix: data("prefix", prefix), log: optional(log, (it) => data("log", it)) };
-    const work: Work = { type: "Join", group, ...scope, fromNow, batchBytes: count("size of a batch", batchBytes), member };
-    for await (const { source, batch, changes } of this.#channel.batches<"Work">(work, signal)) {
-      const tell = async (type: "Acknowledge" | "Renew") => (await this.#channel.run<"Flag">({ type, source, batch }, signal)).value;
-      yield { changes, acknowledge: () => tell("Acknowledge"), renew: () => tell("Renew") };
-    }
+  group(group: string, { prefix = "", log, fromNow = false, batchBytes = 0, member = "", signal }: GroupOptions = {}): AsyncGenerator<GroupBatch, void> {
+    return begun(() => {
+      const scope = { prefix: data("prefix", prefix), log: optional(log, (it) => data("log", it)) };
+      const work: Work = { type: "Join", group, ...scope, fromNow, batchBytes: count("size of a batch", batchBytes), member };
+      return this.#channel.source<"Work", GroupBatch>(work, signal, ({ batch, changes }, source) => {
+        const tell = async (type: "Acknowledge" | "Renew") => (await this.#channel.run<"Flag">({ type, source, batch }, signal)).value;
+        return [{ changes, acknowledge: () => tell("Acknowledge"), renew: () => tell("Renew") }];
+      });
+    });
   }
 
   /** In order of name. */
@@ -259,9 +273,39 @@ export class Client {
 
 function writing({ partition, batch, requestId }: Write): Writing {
   if (!(batch instanceof Batch)) throw invalid("a write takes a Batch");
+  if (requestId !== undefined && !(typeof requestId === "string" && UUID_V7.test(requestId))) throw invalid("a request id is a UUIDv7, as text");
   return { partition: data("partition", partition), guards: [...batch.guards], mutations: [...batch.mutations], requestId };
 }
 
-function guarded(key: Data, { ifVersion }: { ifVersion?: bigint }): Batch {
-  return ifVersion === undefined ? new Batch() : new Batch().ifVersion(key, ifVersion);
+function guarded(key: Data, options: { ifVersion?: bigint }): Batch {
+  if (!("ifVersion" in options)) return new Batch();
+  if (options.ifVersion === undefined) throw invalid("`ifVersion` is undefined; give ABSENT for a key that must not exist, or leave the option out");
+  return new Batch().ifVersion(key, options.ifVersion);
+}
+
+/** Has an iterator's arguments copied and checked at the call. One that is refused fails the first `next`. */
+function begun<T>(begin: () => AsyncGenerator<T, void>): AsyncGenerator<T, void> {
+  const iterator = orError(begin);
+  return isSound(iterator) ? iterator : (async function* (): AsyncGenerator<T, void> { yield Promise.reject<T>(iterator); })();
+}
+
+function orError<T>(check: () => T): T | FlotillaError {
+  try {
+    return check();
+  } catch (error) {
+    if (error instanceof FlotillaError) return error;
+    throw error;
+  }
+}
+
+const isSound = <T>(checked: T | FlotillaError): checked is T => !(checked instanceof FlotillaError);
+
+/** `outcomes` are those of the parts of a call that were sound, and so were sent. */
+function merged<T>(parts: unknown[], outcomes: Outcome[], read: (outcome: Outcome) => T): (T | FlotillaError)[] {
+  let at = 0;
+  return parts.map((part) => {
+    if (part instanceof FlotillaError) return part;
+    const outcome = outcomes[at++];
+    return outcome.type === "Failed" ? new FlotillaError(outcome.failure) : read(outcome);
+  });
 }

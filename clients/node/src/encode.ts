@@ -1,12 +1,15 @@
 /** Writes jobs as clients/bindings/jobs/src/wire/jobs.rs reads them. */
 
 import type { Asked, Check, Mutation, Work, Writing } from "./native";
-import { type Sent, invalid } from "./values";
+import { type Sent, data, invalid } from "./values";
 
 const FIRST_BYTES = 64 << 10;
+/** A buffer that has grown beyond this is not kept. */
+const KEPT_BYTES = 1 << 20;
+/** A job's length has 32 bits. */
+const MOST_BYTES = 2 ** 32 - 1;
 /** It stands for the longest duration that there is. */
 const LONGEST = 2n ** 63n - 1n;
-const UUID = /^[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}$/i;
 
 /** The jobs that have yet to be handed over. */
 export class Jobs {
@@ -15,6 +18,11 @@ export class Jobs {
 
   get isEmpty(): boolean {
     return this.#at === 0;
+  }
+
+  /** They should be taken before another is added, so that one job's size never depends on the others. */
+  get isFull(): boolean {
+    return this.#bytes.length > KEPT_BYTES;
   }
 
   /** If it throws, it has added nothing. */
@@ -33,14 +41,15 @@ export class Jobs {
   /** They are valid until the next is added. */
   take(): Buffer {
     const taken = this.#bytes.subarray(0, this.#at);
-    if (this.#bytes.length > 16 * FIRST_BYTES) this.#bytes = Buffer.allocUnsafeSlow(FIRST_BYTES);
+    if (this.isFull) this.#bytes = Buffer.allocUnsafeSlow(FIRST_BYTES);
     this.#at = 0;
     return taken;
   }
 
   #room(bytes: number): Buffer {
     if (this.#at + bytes > this.#bytes.length) {
-      const larger = Buffer.allocUnsafeSlow(2 * (this.#at + bytes));
+      if (this.#at + bytes > MOST_BYTES) throw invalid("one call may have 4 GiB of names and values; make several");
+      const larger = Buffer.allocUnsafeSlow(Math.min(2 * (this.#at + bytes), MOST_BYTES));
       this.#bytes.copy(larger, 0, 0, this.#at);
       this.#bytes = larger;
     }
@@ -73,15 +82,18 @@ export class Jobs {
 
   #blob(value: Sent): this {
     // No character of a string takes over three bytes.
-    const [bytes, start] = [this.#room(4 + (typeof value === "string" ? 3 : 1) * value.length), this.#at + 4];
-    const length = typeof value === "string" ? bytes.write(value, start) : value.copy(bytes, start);
+    const most = (typeof value === "string" ? 3 : 1) * value.length;
+    const [bytes, start] = [this.#room(4 + most), this.#at + 4];
+    // Without `most`, Node 20 writes nothing if 2 GiB of the buffer are left.
+    const length = typeof value === "string" ? bytes.write(value, start, most) : value.copy(bytes, start);
+    if (length < value.length) throw invalid("the call is too large for this version of Node to encode");
     this.#at = bytes.writeUInt32BE(length, this.#at) + length;
     return this;
   }
 
   #text(value: string): this {
     if (typeof value !== "string") throw invalid("an address, a file's name, a token, a group or a member must be a string");
-    return this.#blob(value);
+    return this.#blob(data("text", value));
   }
 
   #optional(value: Sent | undefined): this {
@@ -116,7 +128,6 @@ export class Jobs {
   }
 
   #write({ requestId, partition, guards, mutations }: Writing): this {
-    if (requestId !== undefined && !(typeof requestId === "string" && UUID.test(requestId))) throw invalid("a request id is a UUIDv7, as text");
     this.#optional(requestId && Buffer.from(requestId.replaceAll("-", ""), "hex")).#blob(partition).#int(guards.length);
     for (const guard of guards) this.#guard(guard);
     this.#int(mutations.length);

@@ -8,11 +8,11 @@ export type Reason =
 
 export type Failure = Pick<FlotillaError, "reason" | "message"> & Partial<FlotillaError>;
 
-/** A call failed. If it was a write, it had no effect, unless `outcomeUnknown` is true. */
+/** A call failed. If it would have changed anything, it had no effect, unless `outcomeUnknown` is true. */
 export class FlotillaError extends Error {
   override readonly name = "FlotillaError";
   declare readonly reason: Reason;
-  /** The write may have taken effect, or may yet. To find out, repeat it with `requestId`. */
+  /** The write may have taken effect, or may yet. To find out, repeat it with `requestId`. A reset or deletion of a group has none. */
   readonly outcomeUnknown: boolean = false;
   /** Of a write that was begun. */
   declare readonly requestId?: string;
@@ -30,5 +30,10 @@ export class FlotillaError extends Error {
   constructor({ message, ...details }: Failure) {
     super(message);
     Object.assign(this, details);
+  }
+
+  /** JSON has no `bigint`, so those become strings. */
+  toJSON(): object {
+    return Object.fromEntries(Object.entries({ ...this, message: this.message }).map(([name, it]) => [name, typeof it === "bigint" ? String(it) : it]));
   }
 }

@@ -76,10 +76,12 @@ export interface Binding {
   submit(jobs: Buffer): void;
   abort(id: number): void;
   release(source: number): void;
+  /** For after the listener has given false. */
+  resume(): void;
   close(): void;
 }
 
-function load(): { Binding: new (listener: (outcomes: Buffer) => void) => Binding } {
+function load(): { Binding: new (listener: (outcomes: Buffer) => boolean) => Binding } {
   const platform = `${process.platform}-${process.arch}`;
   try {
     return createRequire(__filename)(`./${platform}.node`) as ReturnType<typeof load>;

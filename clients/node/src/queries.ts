@@ -1,6 +1,6 @@
 import type { Asked, Outcome } from "./native";
 import type { Item, KeyPage, LogPage } from "./results";
-import { type Data, count, data, invalid, milliseconds, optional, unsigned } from "./values";
+import { type Data, count, data, invalid, moment, optional, unsigned } from "./values";
 
 /** The keys that start with `prefix`, from `start` up to but excluding `end`. */
 export interface KeyRange {
@@ -52,7 +52,7 @@ export function toAsked(query: Query): Asked {
     log: data("log", log),
     from: optional(from, (it) => unsigned("position", it)),
     before: optional(before, (it) => unsigned("position", it)),
-    sinceMs: optional(since, (it) => milliseconds("time", it)),
+    sinceMs: optional(since, moment),
     limit: pageLimit(limit),
     edits: Boolean(edits),
   };

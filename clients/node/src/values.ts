@@ -1,5 +1,7 @@
 /** Checks what a caller passes, so that nothing is rounded, wrapped or changed on its way. */
 
+import { types } from "node:util";
+
 import { FlotillaError } from "./errors";
 
 /** A name or a value. A string is sent as UTF-8. */
@@ -8,8 +10,12 @@ export type Sent = string | Buffer;
 
 export const invalid = (message: string) => new FlotillaError({ reason: "INVALID", message: `not applied: ${message}` });
 
+/** Of a whole batch. The nodes' limits on a name and on a value are lower. */
+const LONGEST_DATA = 4 << 20;
+
 /** Bytes are copied, since a batch may be sent much later. */
-export function data(what: string, value: Data): Sent {
+export function data(what: string, value: Data, longest = LONGEST_DATA): Sent {
+  if (value?.length > longest) throw invalid(`the ${what} is too long to be sent, with a length of ${value.length}`);
   if (typeof value === "string" && value.isWellFormed()) return value;
   if (typeof value === "string") throw invalid(`the ${what} has half of a surrogate pair, and would become another`);
   if (value instanceof Uint8Array) return Buffer.from(value);
@@ -32,9 +38,20 @@ export function count(what: string, value: number): number {
   return value;
 }
 
-/** Rounds up. */
-export function milliseconds(what: string, value: number | Date): number {
-  const number = value instanceof Date ? value.getTime() : value;
-  if (typeof number !== "number" || !(number >= 0)) throw invalid(`the ${what} must be a number of milliseconds, and not negative`);
-  return Math.ceil(number);
+function milliseconds(what: string, value: number): number {
+  if (typeof value !== "number" || !(value >= 0)) throw invalid(`the ${what} must be a number of milliseconds, and not negative`);
+  return value;
+}
+
+/** Rounds up, so that nothing expires early. */
+export const duration = (what: string, value: number) => Math.ceil(milliseconds(what, value));
+
+/** Rounds down, as the nodes do when they date a record. */
+export const moment = (value: number | Date) => Math.floor(milliseconds("time", types.isDate(value) ? value.getTime() : value));
+
+/** Any option such as `ifVersion` must be `taken`, or the write would go ahead without the guard that its caller meant. */
+export function refuseGuards(options: object | undefined, taken?: string): void {
+  for (const name in options) {
+    if (name !== taken && /^if[_A-Z]/.test(name)) throw invalid(`this call takes no \`${name}\`; give a Batch its guards by their methods`);
+  }
 }

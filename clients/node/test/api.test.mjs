@@ -1,5 +1,6 @@
 // Every operation, against real nodes.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 
 import { ABSENT, Batch, END, FlotillaError, connect, removes } from "flotilla";
@@ -197,4 +198,76 @@ test("a group gives again what was not acknowledged, and takes no word about an 
   assert.deepEqual(records(await nextWithRecords(member)), ["before", "after"]);
   await member.return();
   assert.deepEqual([await client.deleteGroup("push"), await client.deleteGroup("push")], [true, false]);
+});
+
+test("a huge string is refused, and empties no other call of its tick", async () => {
+  const huge = "x".repeat(360e6);
+  await Promise.all([assert.rejects(client.append("huge", "m", huge), { reason: "INVALID" }), client.append("beside", "m", "Ahoy")]);
+  assert.deepEqual([values(await client.read("beside", "m")), values(await client.read("", ""))], [["Ahoy"], []]);
+});
+
+test("an iterator keeps to the names that it was given, though their buffer is filled anew", async () => {
+  await client.write("first", Array.from({ length: 1001 }).reduce((batch, _, at) => batch.put(`k${at}`, "first"), new Batch().append("m", "first")));
+  await client.write("other", new Batch().put("k0", "other").append("m", "other").append("n", ""));
+  const name = Buffer.from("first");
+  const iterators = [client.scan(name), client.follow(name, "m"), client.watch(name, "k0"), client.logs(name), client.partitions(name)];
+  name.write("other");
+  const [keys, records, states, logs, partitions] = await Promise.all(iterators.map((it, at) => collect(it, at === 1 || at === 2 ? 1 : Infinity)));
+  assert.deepEqual([keys.length, ...texts([records[0].value, states[0].value, ...logs, ...partitions])], [1001, "first", "first", "m", "first"]);
+});
+
+test("times are sent as by every other client", async () => {
+  for (const { micros, time_ms } of JSON.parse(readFileSync(new URL("../durations.json", import.meta.url))).times) {
+    await client.append("times", "m", "", { time: micros / 1000 });
+    assert.deepEqual((await client.read("times", "m", { since: micros / 1000 })).records.map((it) => it.timeMs), [time_ms]);
+  }
+});
+
+test("a guard that a call cannot honour is refused", async () => {
+  const [ifVersion, batch] = [7n, new Batch().put("k", "")];
+  const calls = [
+    client.append("unguarded", "m", "", { ifVersion }), client.increment("unguarded", "k", 1, { ifVersion }), client.write("unguarded", batch, { ifVersion }),
+    client.put("unguarded", "k", "", { ifAbsent: true }), client.put("unguarded", "k", "", { if_version: 7n }), client.put("unguarded", "k", "", { ifVersion: undefined }),
+    client.writeMany([{ partition: "unguarded", batch, ifVersion }]).then(([it]) => Promise.reject(it)), (async () => new Batch().put("k", "", { ifVersion }))(),
+  ];
+  await Promise.all(calls.map((call) => assert.rejects(call, { reason: "INVALID" })));
+  assert.deepEqual(await collect(client.partitions("unguarded")), []);
+});
+
+test("one of many writes that cannot be sent fails by itself, and an error can be logged as JSON", async () => {
+  const batch = new Batch().ifVersion("k", ABSENT).put("k", "");
+  const writes = [{ partition: "\ud83d" }, { partition: "own", requestId: "6f1c09ab-0000-4000-8000-000000000000" }, { partition: "own" }];
+  const outcomes = await client.writeMany(writes.map((it) => ({ ...it, batch })));
+  assert.deepEqual(outcomes.map((it) => it.reason ?? it.length), ["INVALID", "INVALID", 1]);
+  const refusal = await client.write("own", batch).catch((error) => error);
+  assert.equal(JSON.parse(JSON.stringify(refusal)).version, String(outcomes[2][0].version));
+});
+
+test("an iterator that waits in a quiet room ends when its caller leaves", async () => {
+  for (const leave of [(it) => it.return(), (it) => assert.rejects(it.throw(new Error("gone")), /gone/)]) {
+    const watch = client.watch("quiet", "k");
+    await watch.next().then(() => watch.next());
+    const waiting = watch.next();
+    await client.get("quiet", "k");
+    await leave(watch);
+    assert.deepEqual(await waiting, { done: true, value: undefined });
+  }
+});
+
+test("the event loop gets turns while answers come faster than they are handled", async () => {
+  await client.put("busy", "k", Buffer.alloc(8000));
+  let [handled, most, isBusy] = [0, 0, true];
+  const turn = () => {
+    [most, handled] = [Math.max(most, handled), 0];
+    if (isBusy) setImmediate(turn);
+  };
+  turn();
+  await Promise.all(Array.from({ length: 1000 }, async () => {
+    await client.get("busy", "k");
+    for (const end = performance.now() + 1; performance.now() < end; );
+    handled++;
+  }));
+  isBusy = false;
+  turn();
+  assert.ok(most < 100, `${most} answers were handled in one turn`);
 });

@@ -28,10 +28,13 @@ impl Failure {
         Failure { outcome_unknown: true, ..self }
     }
 
-    /// For the write with that id, or with none for a job that has no outcome to doubt.
-    pub(crate) fn of(self, write: Option<RequestId>) -> Failure {
-        let outcome_unknown = self.outcome_unknown && write.is_some();
-        Failure { outcome_unknown, request_id: write, ..self }
+    pub(crate) fn of_write(self, id: RequestId) -> Failure {
+        Failure { request_id: Some(id), ..self }
+    }
+
+    /// Only this ends a doubt.
+    pub(crate) fn of_read(self) -> Failure {
+        Failure { outcome_unknown: false, ..self }
     }
 }
 

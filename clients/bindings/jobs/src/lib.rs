@@ -16,12 +16,12 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use flotilla_client::feed::Change;
-use flotilla_client::{Answer, Client, Event, FailedWrite, Group, Query, Written};
+use flotilla_client::{Answer, Client, Event, FailedWrite, Group, Query, Write, Written};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{consume_budget, unconstrained};
 
 use crate::failure::Failure;
@@ -106,8 +106,14 @@ struct Shared {
     /// `None` until it has connected, and once it is closed.
     client: Mutex<Option<Client>>,
     /// By the id of the job that opened each.
-    sources: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<Source>>>>,
+    sources: Mutex<HashMap<u32, Open>>,
     is_closed: AtomicBool,
+}
+
+struct Open {
+    source: Arc<tokio::sync::Mutex<Source>>,
+    /// Dropping it ends the jobs that wait for a batch, which would otherwise keep the source.
+    kept: watch::Sender<()>,
 }
 
 impl Runner {
@@ -207,13 +213,12 @@ impl Shared {
             },
             _ = stop => self.why_stopped().in_doubt(),
         };
-        let failed = |id| Outcome::Failed(failure.clone().of(id));
-        match task {
-            Task::Write((write, _)) => failed(Some(write.id)),
-            Task::WriteMany(all) => {
-                Outcome::Many(all.iter().map(|it| failed(Some(it.0.id))).collect())
-            }
-            _ => failed(None),
+        let failed = |(write, _): &(Write, _)| Outcome::Failed(failure.clone().of_write(write.id));
+        match &task {
+            Task::Write(write) => failed(write),
+            Task::WriteMany(all) => Outcome::Many(all.iter().map(failed).collect()),
+            task if task.only_reads() => Outcome::Failed(failure.of_read()),
+            _ => Outcome::Failed(failure),
         }
     }
 
@@ -233,14 +238,16 @@ impl Shared {
         let client = self.client.lock().clone().ok_or_else(|| self.why_stopped())?;
         let open = |source| {
             let mut sources = self.sources.lock();
-            sources.extend(
-                (!self.is_closed.load(SeqCst))
-                    .then(|| (id, Arc::new(tokio::sync::Mutex::new(source)))),
-            );
+            let (source, kept) =
+                (Arc::new(tokio::sync::Mutex::new(source)), watch::Sender::new(()));
+            sources.extend((!self.is_closed.load(SeqCst)).then_some((id, Open { source, kept })));
             Outcome::Opened
         };
-        let source = |id: &u32| self.sources.lock().get(id).cloned();
         let ended = || Failure::local("CLOSED", "the client or the member is closed");
+        let source = |id: &u32| {
+            let sources = self.sources.lock();
+            sources.get(id).map(|it| (it.source.clone(), it.kept.subscribe())).ok_or_else(ended)
+        };
         Ok(match task {
             Task::Connect(..) => Outcome::Opened,
             Task::Write((write, true)) => Outcome::Written(client.write_or_redate(write).await?),
@@ -250,7 +257,7 @@ impl Shared {
                 let each = outcomes.zip(writes).map(|(outcome, (write, _))| match outcome {
                     Ok(written) => Outcome::Written(written),
                     Err(FailedWrite { error, step }) => {
-                        Outcome::Failed(Failure { step, ..Failure::from(error).of(Some(write.id)) })
+                        Outcome::Failed(Failure { step, ..Failure::from(error).of_write(write.id) })
                     }
                 });
                 Outcome::Many(each.collect())
@@ -261,16 +268,23 @@ impl Shared {
             Task::Read(query) => Outcome::Answer(client.query(query.clone()).await?),
             Task::ReadMany(queries) => {
                 let answers = Box::pin(client.read_many(std::mem::take(queries))).await.into_iter();
-                let failed = |error| Outcome::Failed(Failure::from(error).of(None));
+                let failed = |error| Outcome::Failed(Failure::from(error).of_read());
                 Outcome::Many(answers.map(|it| it.map_or_else(failed, Outcome::Answer)).collect())
             }
             Task::Subscribe(wanted) => open(Source::events(client.subscribe(wanted.clone()))),
             Task::Feed(wanted) => open(Source::feed(client.changes(wanted.clone()))),
-            Task::Next(id) => Box::pin(source(id).ok_or_else(ended)?.lock().await.next()).await?,
+            Task::Next(id) => {
+                let (source, mut kept) = source(id)?;
+                tokio::select! {
+                    biased;
+                    batch = Box::pin(async { source.lock().await.next().await }) => batch?,
+                    _ = kept.changed() => return Err(ended()),
+                }
+            }
             Task::Join(name, wanted) => open(Source::member(client.group(&*name, wanted.clone()))),
-            Task::Tell(id, word) => Outcome::Flag(
-                Box::pin(source(id).ok_or_else(ended)?.lock().await.tell(*word)).await,
-            ),
+            Task::Tell(id, word) => {
+                Outcome::Flag(Box::pin(source(id)?.0.lock().await.tell(*word)).await)
+            }
             Task::Groups => Outcome::Groups(Box::pin(client.groups()).await?),
             Task::ResetGroup(name, from_now) => {
                 Box::pin(client.reset_group(&*name, *from_now)).await?;

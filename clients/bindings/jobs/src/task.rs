@@ -50,6 +50,22 @@ pub fn write(
 }
 
 impl Task {
+    /// Any other that fails after it has begun may have taken effect.
+    pub fn only_reads(&self) -> bool {
+        use Task::*;
+        matches!(
+            self,
+            Connect(..)
+                | Read(_)
+                | ReadMany(_)
+                | Subscribe(_)
+                | Feed(_)
+                | Next(_)
+                | Join(..)
+                | Groups
+        )
+    }
+
     pub fn follow(partition: Bytes, log: Bytes, from: u64, edits: bool) -> Task {
         let log = Subscription::log(partition, log, from);
         Task::Subscribe(Subscription { target: Target::Log { edits }, ..log })

@@ -9,26 +9,30 @@ use napi::Status;
 use napi::bindgen_prelude::Buffer;
 use napi::threadsafe_function::ThreadsafeFunction;
 use napi_derive::napi;
+use tokio::sync::mpsc;
 
-/// It is weak, so it does not keep the event loop alive.
-type Listener = ThreadsafeFunction<Buffer, (), Buffer, Status, false, true>;
+/// It is weak, so it does not keep the event loop alive. After it has returned false, it gets no more until `resume`.
+type Listener = ThreadsafeFunction<Buffer, bool, Buffer, Status, false, true>;
 
 /// It closes when it is collected, or its worker thread ends.
 #[napi]
-pub struct Binding(Runner);
+pub struct Binding(Runner, mpsc::UnboundedSender<()>);
 
 #[napi]
 impl Binding {
     #[napi(constructor, catch_unwind)]
     pub fn new(listener: Listener) -> Binding {
-        let (runner, mut outcomes) = Runner::new();
+        let ((runner, mut outcomes), (resume, mut resumed)) =
+            (Runner::new(), mpsc::unbounded_channel());
         RUNTIME.spawn(async move {
             // Outcomes gather while JavaScript is busy with the last batch.
             while let Some(batch) = outcomes.next().await {
-                _ = listener.call_async(batch.into()).await;
+                if let Ok(false) = listener.call_async(batch.into()).await {
+                    resumed.recv().await;
+                }
             }
         });
-        Binding(runner)
+        Binding(runner, resume)
     }
 
     /// For each job: its id, and the job as a blob.
@@ -49,6 +53,11 @@ impl Binding {
     #[napi(catch_unwind)]
     pub fn release(&self, id: u32) {
         self.0.release(id);
+    }
+
+    #[napi(catch_unwind)]
+    pub fn resume(&self) {
+        _ = self.1.send(());
     }
 
     #[napi(catch_unwind)]

@@ -17,12 +17,12 @@ final class Channel {
   /** The jobs that are under way, and those whose sources are open. No new job takes the id of one. */
   private final Map<Integer, Call<?>> calls = new ConcurrentHashMap<>();
   private final AtomicInteger lastId = new AtomicInteger();
+  private final Thread deliverer = new Thread(this::deliver, "flotilla-outcomes");
 
   Channel(Executor executor) {
     this.executor = executor;
-    Thread thread = new Thread(this::deliver, "flotilla-outcomes");
-    thread.setDaemon(true);
-    thread.start();
+    deliverer.setDaemon(true);
+    deliverer.start();
   }
 
   /** A job's result. Cancelling it ends the job. */
@@ -51,11 +51,17 @@ final class Channel {
     }
 
     private void end(Outcome outcome) {
-      try {
-        complete(outcome.unwrap(read));
-      } catch (RuntimeException failure) {
-        completeExceptionally(failure);
-      }
+      settle(this, outcome, read);
+    }
+  }
+
+  static <T extends @Nullable Object> void settle(CompletableFuture<T> future, Outcome outcome, Function<Outcome, T> read) {
+    try {
+      future.complete(outcome.unwrap(read));
+    } catch (FlotillaException failure) {
+      future.completeExceptionally(failure);
+    } catch (RuntimeException | Error cause) {
+      future.completeExceptionally(FlotillaException.inDoubt("the answer could not be read", cause));
     }
   }
 
@@ -81,12 +87,23 @@ final class Channel {
     Native.close(handle);
   }
 
-  /** An executor that has been shut down must not leave a caller waiting for ever. */
+  /**
+   * An executor that is full, or has been shut down, must not leave a caller waiting for ever. Nor may this thread run
+   * the work, which could wait for an outcome that only this thread can deliver.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The work reports its own failures.
   void execute(Runnable work) {
     try {
-      executor.execute(work);
+      // An executor that is full may also have its caller do the work.
+      executor.execute(() -> {
+        if (Thread.currentThread().equals(deliverer)) {
+          CompletableFuture.runAsync(work);
+        } else {
+          work.run();
+        }
+      });
     } catch (RejectedExecutionException refusal) {
-      work.run();
+      CompletableFuture.runAsync(work);
     }
   }
 

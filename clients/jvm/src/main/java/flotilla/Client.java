@@ -3,13 +3,15 @@ package flotilla;
 import flotilla.Job.Work;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,16 +90,36 @@ public final class Client implements AutoCloseable {
     return new Write(partition, batch, requestId).appendTo(new Job().tag(Work.WRITE));
   }
 
-  /** Concurrent batches for any partitions. Each is applied by itself, and has effects or a failure of its own, in order. */
+  /** Concurrent batches for any partitions. Each is applied by itself, and has effects or a failure of its own, in order. They are sent until all are cancelled. */
   public List<CompletableFuture<List<Effect>>> writeMany(List<Write> writes) {
-    Job job = new Job().tag(Work.WRITE_MANY).count(writes.size());
-    writes.forEach(write -> write.appendTo(job));
-    return many(job, Collections.<Function<Outcome, List<Effect>>>nCopies(writes.size(), Outcome::effects));
+    List<Write> sound = writes.stream().filter(Write::hasSoundId).toList();
+    Job job = new Job().tag(Work.WRITE_MANY).count(sound.size());
+    sound.forEach(write -> write.appendTo(job));
+    Iterator<CompletableFuture<List<Effect>>> sent = many(job, Collections.<Function<Outcome, List<Effect>>>nCopies(sound.size(), Outcome::effects)).iterator();
+    return writes.stream().map(write -> write.hasSoundId() ? sent.next() : write(write.partition(), write.batch(), write.requestId())).toList();
   }
 
+  /** The parts are one job, which ends once all of them have been cancelled. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Each part gets its own failure.
   private <T> List<CompletableFuture<T>> many(Job job, List<Function<Outcome, T>> readers) {
     CompletableFuture<List<Outcome>> outcomes = channel.run(job, it -> it.list(Outcome::framed));
-    return IntStream.range(0, readers.size()).mapToObj(at -> outcomes.thenApply(it -> it.get(at).unwrap(readers.get(at)))).toList();
+    List<CompletableFuture<T>> parts = Stream.generate(CompletableFuture<T>::new).limit(readers.size()).toList();
+    AtomicInteger wanted = new AtomicInteger(parts.size());
+    parts.forEach(part -> part.whenComplete((value, failure) -> {
+      if (wanted.decrementAndGet() == 0) {
+        outcomes.cancel(false);
+      }
+    }));
+    outcomes.whenComplete((all, failure) -> {
+      for (int at = 0; at < parts.size(); at++) {
+        if (failure == null) {
+          Channel.settle(parts.get(at), all.get(at), readers.get(at));
+        } else {
+          parts.get(at).completeExceptionally(failure);
+        }
+      }
+    });
+    return parts;
   }
 
   private CompletableFuture<Long> writeOne(String partition, Batch batch, Function<Effect, Long> result) {

@@ -3,7 +3,7 @@ package flotilla;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A call failed. If it was a write, it had no effect, unless {@link #isOutcomeUnknown} is true. */
+/** A call failed. If it would have changed anything, it had no effect, unless {@link #isOutcomeUnknown} is true. */
 public final class FlotillaException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
@@ -42,7 +42,7 @@ public final class FlotillaException extends RuntimeException {
     return reason;
   }
 
-  /** The write may have taken effect, or may yet. To find out, repeat it with {@link #getRequestId}. */
+  /** The write may have taken effect, or may yet. To find out, repeat it with {@link #getRequestId}. A reset or deletion of a group has none. */
   public boolean isOutcomeUnknown() {
     return isOutcomeUnknown;
   }

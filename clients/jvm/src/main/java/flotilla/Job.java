@@ -3,11 +3,12 @@ package flotilla;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a job, or a part of one, as {@code clients/bindings/jobs/src/wire/jobs.rs} reads it. It refuses what would be wrapped or rounded down. */
+/** Writes a job, or a part of one, as {@code clients/bindings/jobs/src/wire/jobs.rs} reads it. It refuses what would be wrapped. */
 final class Job {
   enum Work { CONNECT, WRITE, READ, READ_MANY, FOLLOW, WATCH, FEED, NEXT, WRITE_MANY, JOIN, ACKNOWLEDGE, RENEW, LEAVE, GROUPS, RESET_GROUP, DELETE_GROUP }
 
@@ -36,8 +37,9 @@ final class Job {
     return duration.compareTo(LONGEST) >= 0 ? Long.MAX_VALUE : duration.plusNanos(999_999).toMillis();
   }
 
+  /** Rounds down, as the nodes do when they date a record. */
   static long millis(Instant time) {
-    return millis("time since 1970", Duration.between(Instant.EPOCH, time));
+    return millis("time since 1970", Duration.between(Instant.EPOCH, time.truncatedTo(ChronoUnit.MILLIS)));
   }
 
   private ByteBuffer room(int bytes) {

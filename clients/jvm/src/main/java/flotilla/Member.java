@@ -62,7 +62,25 @@ public final class Member implements AutoCloseable {
     return new Job().tag(work).count(source.id());
   }
 
+  /** A future that {@code thenCompose} made would not end the call when it is cancelled. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The result gets every failure.
   private <T> CompletableFuture<T> whenOpen(Job.Work work, Function<Outcome, T> read) {
-    return source.thenCompose(opened -> channel.run(job(work), read));
+    CompletableFuture<T> result = new CompletableFuture<>();
+    source.whenComplete((opened, refusal) -> {
+      if (refusal != null) {
+        result.completeExceptionally(refusal);
+      } else if (!result.isDone()) {
+        CompletableFuture<T> call = channel.run(job(work), read);
+        call.whenComplete((value, failure) -> {
+          if (failure == null) {
+            result.complete(value);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+        result.whenComplete((value, failure) -> call.cancel(false));
+      }
+    });
+    return result;
   }
 }

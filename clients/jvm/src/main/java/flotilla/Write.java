@@ -9,6 +9,11 @@ public record Write(Bytes partition, Batch batch, @Nullable UUID requestId) {
     this(Bytes.of(partition), batch, null);
   }
 
+  /** Any other would have the library refuse the whole job that it is in. */
+  boolean hasSoundId() {
+    return requestId == null || requestId.version() == 7;
+  }
+
   Job appendTo(Job job) {
     return batch.appendTo(job.id(requestId).blob(partition));
   }

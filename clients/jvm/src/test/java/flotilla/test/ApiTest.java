@@ -25,6 +25,8 @@ import flotilla.Query;
 import flotilla.Reason;
 import flotilla.Watched;
 import flotilla.Write;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -103,7 +105,7 @@ class ApiTest extends WithCluster {
     long third = later.get(1).version();
     assertEquals(List.of("b", "c"), values(log.limit(2)));
     assertEquals(List.of("a"), values(log.before(second)));
-    assertEquals(List.of("b", "c"), values(log.since(Instant.ofEpochSecond(1, 1))));
+    assertEquals(List.of("b", "c"), values(log.since(Instant.ofEpochMilli(1001))));
 
     write("log", new Batch().replace("m", second, "B"));
     long end = write("log", new Batch().erase("m", third)).get(0).version();
@@ -266,5 +268,25 @@ class ApiTest extends WithCluster {
     fails(Reason.INVALID, false, client.write("bad", new Batch().put("k", ""), new UUID(0, 0)));
     fails(Reason.INVALID, false, Inbox.all(client.changes(new FeedOptions().slice(1, 1))));
     assertTrue(names(client.partitions("bad")).isEmpty());
+  }
+
+  @Test
+  void timesAreSentAsByEveryOtherClient() throws Exception {
+    String table = Files.readString(Path.of("../durations.json"));
+    String times = table.substring(table.indexOf("\"times\""));
+    List<String> sent = Cluster.fields(times, "micros").stream().map(micros -> {
+      Instant time = Instant.EPOCH.plus(Long.parseLong(micros), ChronoUnit.MICROS);
+      write("times", new Batch().append("m", "", time));
+      return String.valueOf(client.read(Query.log("times", "m").since(time)).join().records().get(0).time().toEpochMilli());
+    }).toList();
+    assertEquals(List.of(3, Cluster.fields(times, "time_ms")), List.of(sent.size(), sent));
+  }
+
+  @Test
+  void oneOfManyWritesFailsByItselfForItsRequestId() {
+    Batch batch = new Batch().increment("count", 1);
+    List<CompletableFuture<List<Effect>>> outcomes = client.writeMany(List.of(new Write(Bytes.of("ids"), batch, UUID.randomUUID()), new Write("ids", batch)));
+    assertInstanceOf(FlotillaException.class, outcomes.get(0).handle((effects, failure) -> failure).join());
+    assertEquals(1, outcomes.get(1).join().get(0).counter());
   }
 }

@@ -3,12 +3,15 @@ package flotilla.test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import flotilla.Batch;
 import flotilla.Client;
 import flotilla.Followed;
+import flotilla.GroupOptions;
 import flotilla.LogRecord;
+import flotilla.Member;
 import flotilla.Options;
 import flotilla.Query;
 import flotilla.Reason;
@@ -18,9 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +147,33 @@ class FailuresTest extends WithCluster {
       }
     } finally {
       own.stop();
+    }
+  }
+
+  @Test
+  void aMembersCancelledCallsEndAndHoldUpNeitherTheNextNorItsLeaving() throws Exception {
+    Member member = client.group("polling", new GroupOptions().prefix("polling/").fromNow());
+    member.next().join();
+    // Each that went on would take a batch, and a quiet group has one a second.
+    IntStream.range(0, 500).forEach(it -> member.next().cancel(false));
+    member.next().get(1, TimeUnit.MINUTES);
+    List<CompletableFuture<Member.Work>> waiting = IntStream.range(0, 500).mapToObj(it -> member.next()).toList();
+    member.close();
+    assertThrows(ExecutionException.class, () -> waiting.get(499).get(1, TimeUnit.MINUTES));
+  }
+
+  @Test
+  void aCallbackMayWaitForAnotherCallThoughTheExecutorRefusesWork() throws Exception {
+    Executor refusing = work -> {
+      throw new RejectedExecutionException();
+    };
+    for (Executor full : List.of(refusing, Runnable::run)) {
+      try (Client own = Client.connect(cluster.address(), Cluster.patient().executor(full)).join()) {
+        cluster.pause(cluster.pids());
+        Future<?> nested = own.get("full", "k").thenApply(item -> own.get("full", "k").join());
+        cluster.resume();
+        nested.get(1, TimeUnit.MINUTES);
+      }
     }
   }
 }
