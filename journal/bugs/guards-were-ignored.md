@@ -6,7 +6,7 @@
 
 **Cause.** Both passed over options that they did not know.
 
-**Fix.** Node refuses any option such as `ifSomething` that the call does not take, and an `ifVersion` that is undefined. The gateway refuses HTTP's conditions on every write, guard parameters on streams, and a producer's headers on keys and batches. Streams still pass over other parameters, which the protocol's clients may add. The other clients and the command have no way to pass such a guard.
+**Fix.** Node refuses any option such as `ifSomething` that the call does not take, and an `ifVersion` that is undefined. The gateway refuses HTTP's conditions on every write, guard parameters on streams, and a producer's headers on keys and batches. It also refuses a `Content-Encoding`, since it used to store the compressed bytes as the text. Streams still pass over other parameters, which the protocol's clients may add. The other clients and the command have no way to pass such a guard.
 
 **Tests.** `a guard that a call cannot honour is refused` in Node, and `a_guard_that_a_gateways_write_cannot_honour_is_refused`.
 

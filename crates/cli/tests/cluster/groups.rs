@@ -462,7 +462,7 @@ async fn the_commands_join_show_reset_and_delete_a_group_and_the_metrics_show_it
         .await
         .fails(1, "was made for the prefix \"chat/\"");
     cluster.run("changes --group a,b").await.fails(1, "letters, digits");
-    cluster.run("groups other --reset").await.fails(1, "there is no group other");
+    cluster.run("groups other --reset").await.fails(3, "there is no group other");
     cluster.run("groups push --reset").await.text();
     assert_eq!([next_record().await, next_record().await], ["old", "new"]);
 
@@ -481,8 +481,8 @@ async fn the_commands_join_show_reset_and_delete_a_group_and_the_metrics_show_it
     assert_eq!(records(&take_until(&mut member, "last").await), ["last"]);
     member.leave().await;
     cluster.run("groups push --delete").await.text();
-    cluster.run("groups push").await.fails(1, "there is no group push");
-    cluster.run("groups push --delete").await.fails(1, "there is no group push");
+    cluster.run("groups push").await.fails(3, "there is no group push");
+    cluster.run("groups push --delete").await.fails(3, "there is no group push");
 }
 
 #[tokio::test]

@@ -232,9 +232,16 @@ impl Client {
     ) -> Result<Reply, Error> {
         let began = Instant::now();
         let mut attempts = Attempts { failing_since: Some(began), ..Attempts::new() };
-        let mut is_in_doubt = false;
+        let (mut is_in_doubt, mut silent) = (false, Vec::new());
         loop {
-            let (node, routes) = (attempts.next_node(self), self.routes());
+            let routes = self.routes();
+            let round = 2 * (routes.nodes().len() + routes.seeds().count());
+            let untried =
+                (0..round).map(|_| attempts.next_node(self)).find(|it| !silent.contains(it));
+            // Each has a part of the time to speak in, until all have had that in vain.
+            let patience =
+                if untried.is_some() { SILENCE.min(self.timeout() / 4) } else { SILENCE };
+            let node = untried.unwrap_or_else(|| attempts.next_node(self));
             let mut request = self.known.history.at(node, &routes).request(message.clone());
             let (left, was_in_doubt) =
                 (self.timeout().saturating_sub(began.elapsed()), is_in_doubt);
@@ -244,8 +251,10 @@ impl Client {
                 let pinged = endpoint.ok_or(NO_LEADER)?.http2_keep_alive_interval(SILENCE / 5);
                 // Nothing is sent to a node that has not spoken, so a silent one leaves no doubt.
                 let dial = self.options.dialer.connect_watched(pinged.keep_alive_timeout(SILENCE));
-                let dialled = timeout(SILENCE.min(self.timeout() / 3), dial).await;
-                let (channel, _) = dialled.ok().and_then(Result::ok).ok_or(NO_LEADER)?;
+                let Ok(Ok((channel, _))) = timeout(patience, dial).await else {
+                    silent.extend(untried);
+                    return Err(NO_LEADER);
+                };
                 is_in_doubt = access != Access::OnlyReads;
                 let reply = call(GroupsClient::new(channel), request).await;
                 let error = match reply {

@@ -57,7 +57,8 @@ impl FromRequest<Arc<Gateway>> for Call {
             }
         };
         if !head.method.is_safe()
-            && let Err(failure) = refuse_conditions(&head.headers)
+            && let Err(failure) =
+                refuse_conditions(&head.headers).and(refuse_encodings(&head.headers))
         {
             discard(body.into_data_stream()).await;
             return Err(failure);
@@ -77,6 +78,16 @@ fn refuse_conditions(headers: &HeaderMap) -> Result<(), Failure> {
             "a write takes no {name} header; guard a key with `?if_version=`, or use a batch"
         ))),
         None => Ok(()),
+    }
+}
+
+/// A body is stored as it comes, so a compressed one would be served as if it were the text.
+fn refuse_encodings(headers: &HeaderMap) -> Result<(), Failure> {
+    let mut encodings = headers.get_all(header::CONTENT_ENCODING).into_iter();
+    let why = "a body may have no Content-Encoding; send it uncompressed";
+    match encodings.all(|it| it.as_bytes().eq_ignore_ascii_case(b"identity")) {
+        true => Ok(()),
+        false => Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why)),
     }
 }
 

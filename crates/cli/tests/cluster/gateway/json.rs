@@ -122,6 +122,8 @@ async fn a_guard_that_a_gateways_write_cannot_honour_is_refused() {
     for (line, body) in others {
         gateway.send(line, &["producer-id: ann"], body).await.fails(400, "only a stream");
     }
+    let compressed = [super::JSON, "content-encoding: gzip"];
+    gateway.send("POST stream/room/log", &compressed, "2").await.fails(415, "uncompressed");
     assert_eq!(gateway.get("stream/room/log?other=1").await.is(200).body, "[1]");
     gateway.get("key/room/key").await.is(404);
 }
