@@ -8,6 +8,15 @@
 
 **Fix.** In that order: `return` and `throw` first abort the waiting job. Past 32 MiB in all, each subscription is paused at 256 KiB. After 5 ms of outcomes, the addon waits for a `setImmediate`. Refused work goes to the common pool. Every client checks names. A refusal of the name ends all the follows of its shard. A feed waits at least until a relay has had a second.
 
+**The independent test was changed.** It put the stream's `map` between the follow and the response. On Node 20 that is itself a generator, which holds `return` back, so the follow is never told. An iterator written by hand, with no Flotilla in it, was not told either, and was told with a `Transform`. So no library can pass it, and the README says to use a signal there. The copy that was run differs so:
+
+```diff
+-import { Readable } from "node:stream";
++import { Readable, Transform } from "node:stream";
+-  pipeline(records.map((it) => `data: ${it.value}\\n\\n`), response).catch(() => {});
++  pipeline(records, new Transform({ objectMode: true, transform: (it, _, done) => done(null, `data: ${it.value}\\n\\n`) }), response).catch(() => {});
+```
+
 **Tests.** `an iterator that waits in a quiet room ends when its caller leaves`, `handles_that_are_not_read_share_one_budget`, `the event loop gets turns while answers come faster than they are handled`, `aCallbackMayWaitForAnotherCallThoughTheExecutorRefusesWork` and `a_follow_with_a_huge_name_ends_no_other`. The last two causes are shown only by the independent tests.
 
 **Cost.** While stalled subscribers hold the budget, a busy one is paused and resumed more often. A feed with a timeout under 4 s takes 4 s to fail.
