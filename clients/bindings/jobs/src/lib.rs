@@ -246,7 +246,7 @@ impl Shared {
         let ended = || Failure::local("CLOSED", "the client or the member is closed");
         let source = |id: &u32| {
             let sources = self.sources.lock();
-            sources.get(id).map(|it| (it.source.clone(), it.kept.subscribe())).ok_or_else(ended)
+            sources.get(id).map(|it| (it.source.clone(), it.kept.subscribe()))
         };
         Ok(match task {
             Task::Connect(..) => Outcome::Opened,
@@ -274,7 +274,7 @@ impl Shared {
             Task::Subscribe(wanted) => open(Source::events(client.subscribe(wanted.clone()))),
             Task::Feed(wanted) => open(Source::feed(client.changes(wanted.clone()))),
             Task::Next(id) => {
-                let (source, mut kept) = source(id)?;
+                let (source, mut kept) = source(id).ok_or_else(ended)?;
                 tokio::select! {
                     biased;
                     batch = Box::pin(async { source.lock().await.next().await }) => batch?,
@@ -282,9 +282,9 @@ impl Shared {
                 }
             }
             Task::Join(name, wanted) => open(Source::member(client.group(&*name, wanted.clone()))),
-            Task::Tell(id, word) => {
-                Outcome::Flag(Box::pin(source(id)?.0.lock().await.tell(*word)).await)
-            }
+            Task::Tell(id, word) => Outcome::Flag(
+                Box::pin(source(id).ok_or_else(ended)?.0.lock().await.tell(*word)).await,
+            ),
             Task::Groups => Outcome::Groups(Box::pin(client.groups()).await?),
             Task::ResetGroup(name, from_now) => {
                 Box::pin(client.reset_group(&*name, *from_now)).await?;
