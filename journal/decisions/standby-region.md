@@ -72,7 +72,7 @@ The relay between the regions was one Python thread, so no higher rate was tried
   | Set room aside for the map | My first guess. It mends only the full disk, and not on a file system that copies on write |
   | Count from the date of each copy's last command | An idle shard would always seem hours behind |
   | Count from the last moment at which the node heard most of home and had stored its newest map | Built, and broken within the hour, in two ways. Far nodes that had been paused for 35 s said 4 s, since silence is measured on the awake clock, and heartbeats that had lain in a socket counted as new. And two of five home nodes that were cut from the far region and the directory went on for 44 s, while the other three were heard. I had thought of that one, and judged it too rare |
-  | **Ask each shard's leader when the copy last had all that was committed, and count from the moment of asking** | Chosen (`control/in_touch.rs`). It is evidence about the copy itself, so the reason for a lag does not matter. It costs a call to each home neighbour every two seconds. A deposed leader that has yet to learn of it can vouch wrongly for about as long as that takes |
+  | **Ask each shard's leader when the copy last had all that was committed, and count from the moment of asking** | Chosen (`control/in_touch.rs`). It is evidence about the copy itself, so the reason for a lag does not matter. It costs a call to each home neighbour every two seconds. A deposed leader could vouch wrongly, until [its term was confirmed](../bugs/promote-understated-its-loss.md) |
 
   A node also stores a map that it has only heard as soon as its disk allows. Before, it needed a live neighbour to fetch it from again. So once the disk has room, `promote` names the shards too.
 - **It counted the silence of any neighbour,** and far nodes that heard each other said that home had just been heard. Only home's nodes count.

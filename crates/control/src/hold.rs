@@ -30,6 +30,10 @@ pub(crate) fn check_turn(map: &ClusterMap, change: &Kind, now: WallTime) -> Resu
     let holds = |id: &u32| map.node(NodeId(*id)).is_none_or(|it| it.state.holds_replicas());
     let can_wait = match change {
         Kind::Join(newcomer) => map.node_at(&newcomer.addr).is_none(),
+        // A standby that has nowhere else to go is repaired by it.
+        Kind::Returned(id) if map.role(NodeId(*id)).is_far => {
+            map.shards().all(|it| map.standby(it).is_some_and(|node| map.role(node).has_standbys))
+        }
         Kind::Returned(_) | Kind::Replan(_) => true,
         Kind::Weight(_) => true,
         Kind::Racks(request) => request.standby.is_some(),

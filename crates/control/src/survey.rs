@@ -278,14 +278,21 @@ impl Survey {
             self.reports.values().map(|it| it.standbys_behind).fold(0, u32::saturating_add);
         let lag_ms = self.reports.values().map(|it| it.standby_lag_ms).max().unwrap_or(0);
         let shards_behind = by_map.max(by_leaders).min(map.shard_count());
-        let oldest_copy_ms = self.oldest_far_copy(map).map(|it| it.as_millis() as u64);
+        let oldest_copy_ms =
+            self.oldest_far_copy(map, &BTreeSet::new()).map(|it| it.as_millis() as u64);
         (!racks.is_empty()).then_some(v1::Standby { racks, shards_behind, lag_ms, oldest_copy_ms })
     }
 
-    /// Its [age](crate::in_touch), among the nodes that answered. `None` if any of them cannot say.
-    pub fn oldest_far_copy(&self, map: &ClusterMap) -> Option<Duration> {
-        let holders = BTreeSet::from_iter(map.shards().filter_map(|shard| map.standby(shard)));
-        let ages = holders.iter().filter_map(|it| self.reports.get(it)).map(|it| it.alone_for_ms);
+    /// Its [age](crate::in_touch) by now, on the nodes that are not `lost`. `None` if any is silent or cannot say.
+    pub fn oldest_far_copy(&self, map: &ClusterMap, lost: &BTreeSet<NodeId>) -> Option<Duration> {
+        let shards = (0..map.shard_count()).map(ShardId);
+        let holders = BTreeSet::from_iter(shards.filter_map(|shard| map.standby(shard)));
+        // Both clocks of a virtual machine may have stood still, which only another machine's can show.
+        let now = WallTime::now().0;
+        let ages = holders.difference(lost).map(|node| {
+            let report = self.reports.get(node)?;
+            Some(report.alone_for_ms?.saturating_add(now.saturating_sub(report.clock_ms)))
+        });
         ages.collect::<Option<Vec<_>>>()?.into_iter().max().map(Duration::from_millis)
     }
 

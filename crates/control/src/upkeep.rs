@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
 use crate::dial_back::{self, Reachability};
+use crate::in_touch::{Reading, confirm_leadership};
 use crate::wire::change::Kind;
 use crate::{LocalNode, Membership, capacity, controller, rebalance, spread, survey, wire};
 
@@ -151,10 +152,15 @@ async fn report_far_copies<L: LocalNode>(node: &Shared<L>) {
         if node.member().map.preferences().standby.is_empty() {
             continue;
         }
-        let asked_at = Instant::now();
-        let Some(Report { map_version, standbys, .. }) = node.local.report().await else {
+        let asked_at = Reading::now();
+        let Some(Report { map_version, mut standbys, .. }) = node.local.report().await else {
             continue;
         };
+        let vouched = standbys.ages.iter().map(|it| it.0).chain(standbys.caught_up.iter().copied());
+        let vouched = BTreeSet::from_iter(vouched.map(|shard| shard.0));
+        let led = confirm_leadership(node, &Vec::from_iter(vouched)).await;
+        standbys.ages.retain(|(shard, _)| led.contains(shard));
+        standbys.caught_up.retain(|shard| led.contains(shard));
         node.far_copies.note(asked_at, standbys.ages);
         let [fell_behind, caught_up] = [standbys.fell_behind, standbys.caught_up]
             .map(|it| Vec::from_iter(it.iter().map(|it| it.0)));

@@ -75,9 +75,10 @@ impl Preferences {
     }
 
     /// Once only the standby region is left, it is the cluster. The ranks were of the racks that are lost.
-    pub fn after_loss(&self, nodes: &[NodeInfo]) -> Preferences {
-        let roles = self.roles(nodes);
-        match roles.iter().any(|it| it.has_standbys) && !roles.iter().any(|it| it.has_voters) {
+    /// A node that was taken for dead is left too, since a recovery hears from all that it does not remove.
+    pub fn after_loss<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Preferences {
+        let mut left = nodes.into_iter().filter(|it| it.state != NodeState::Removed).peekable();
+        match left.peek().is_some() && left.all(|it| self.standby.contains(&it.rack)) {
             true => Preferences { weights: self.weights.clone(), ..Preferences::default() },
             false => self.clone(),
         }

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_control::{Gap, Recovery, Rescue, UNCONFIRMED};
 use flotilla_types::{Epoch, NodeId, ShardId};
@@ -44,7 +45,7 @@ pub(super) struct Consent {
     #[arg(long)]
     accept_data_loss: bool,
 
-    /// Also let these shards begin empty, from before a move, or from a standby that is behind. Any other such shard stops the run
+    /// Also let these shards begin empty, from before a move, or from a standby that is behind or in doubt. Any other such shard stops the run
     #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
     accept_loss_of: Vec<u32>,
 
@@ -90,6 +91,7 @@ pub(super) async fn carry_out(mut recovery: Recovery, args: Consent) -> anyhow::
     recovery.may_abandon_loans = args.abandon_later_entries;
     recovery.gaps.named = args.accept_loss_of.into_iter().map(ShardId).collect();
     recovery.find_gaps().await?;
+    warn_of_far_copies(&recovery);
     match recovery.gaps.check_named() {
         Err(refusal) if args.dry_run => say!("the real run will be refused: {refusal}"),
         verdict => verdict?,
@@ -150,6 +152,7 @@ pub(super) async fn carry_out(mut recovery: Recovery, args: Consent) -> anyhow::
         "dry_run": args.dry_run,
         "epoch": epoch,
         "removed": recovery.lost,
+        "promoted_racks": recovery.promoted,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
         "gaps": gaps.collect::<Vec<_>>(),
         "resumed": resumed.collect::<Vec<_>>(),
@@ -158,6 +161,28 @@ pub(super) async fn carry_out(mut recovery: Recovery, args: Consent) -> anyhow::
     });
     let print = if args.dry_run { ClientOptions::print } else { ClientOptions::print_done };
     print(&args.client, &value, describe(&recovery, &files.saved())? + &outcome)
+}
+
+/// `recover` may go on from standbys too, and promotes them if it is told that all of home is lost.
+fn warn_of_far_copies(recovery: &Recovery) {
+    let is_far = |it: &Rescue| it.survivor.is_some() && recovery.gaps.is_far(it.node);
+    if recovery.promoted.is_empty() && !recovery.rescues.iter().any(is_far) {
+        return;
+    }
+    let since = match recovery.alone_for {
+        Some(time) => {
+            let time = humantime::format_duration(Duration::from_secs(time.as_secs() + 1));
+            format!("The standby region may lack the writes of up to the last {time}")
+        }
+        None => {
+            "A far node has not been told that all its copies are current since it started, so the loss may be of any length"
+                .into()
+        }
+    };
+    say!(
+        "{since}. A shard that goes on from there loses every write that was acknowledged at home and had not arrived. A \
+         home region that is only cut off goes on acknowledging writes, and those are lost too, so stop it or its clients first"
+    );
 }
 
 fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
@@ -179,6 +204,14 @@ fn describe(recovery: &Recovery, saved: &[Saved]) -> Result<String, std::fmt::Er
         writeln!(
             text,
             "node {node} is removed from the cluster, and its disk is of no more use to it"
+        )?;
+    }
+    if !recovery.promoted.is_empty() {
+        writeln!(
+            text,
+            "no node is left at home, so the standby region ({}) becomes the cluster. That then has no standby \
+             region, and its racks have no ranks",
+            Vec::from_iter(recovery.promoted.iter().map(String::as_str)).join(",")
         )?;
     }
     let (directory, shards): (Vec<&Rescue>, Vec<_>) =
@@ -264,7 +297,7 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
             )?,
             Some(Gap::Behind) => writeln!(
                 text,
-                "shard {shard} has only its standby, which was behind, was moving or is unsound: it may lack more than the latest writes"
+                "shard {shard} has only its standby, which was behind or moving, or is on a disk that is damaged, old or unconfirmed: it may lack more than the latest writes"
             )?,
             Some(Gap::Empty) | None => {}
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use flotilla_placement::NodeState;
 use flotilla_types::ShardId;
 use rustix::process::Signal;
 
@@ -17,11 +18,15 @@ const SHARDS: u32 = 8;
 
 /// The far nodes have yet to start. Three more can replace those at home.
 async fn found(config: &str) -> Cluster {
+    found_with(SHARDS, config).await
+}
+
+async fn found_with(shards: u32, config: &str) -> Cluster {
     let mut cluster = Cluster::stopped(9, &format!("memory = '256 MiB'\n{config}"));
     for (node, rack) in "abcxyzabc".chars().enumerate() {
         cluster.set_flags(node, &format!("--rack {rack}"));
     }
-    cluster.found(3, SHARDS).await;
+    cluster.found(3, shards).await;
     cluster.run("racks --standby x,y,z").await.text();
     cluster
 }
@@ -324,6 +329,85 @@ async fn promote_counts_the_time_for_which_far_nodes_were_paused() {
     FAR.for_each(|node| cluster.signal(node, Signal::CONT));
     let paused_for = since.elapsed();
     assert!(most_lost_time(&cluster).await >= paused_for);
+}
+
+#[tokio::test]
+async fn promote_counts_from_when_a_copy_was_current_though_its_node_stays_up_and_hears_home() {
+    let mut cluster = found_with(1, "catch_up_rate = '64 KiB'").await;
+    start(&mut cluster, 3..4).await;
+    await_known_ages(&cluster).await;
+    // More than a leader keeps in memory, so the rest comes at the rate of a catch-up.
+    cluster.signal(3, Signal::STOP);
+    for _ in 0..16 {
+        fill_lobby(&cluster).await;
+    }
+    cluster.run("put lobby last word").await.text();
+    let written = Instant::now();
+    cluster.signal(3, Signal::CONT);
+    eventually("it hears that it is behind", async || {
+        let is_catching_up = cluster.status().await.nodes[3].catch_up.is_some();
+        is_catching_up && map_of(&cluster, 3).lacks_far_copy(ShardId(0))
+    })
+    .await;
+    // It asks its leader twice more.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.kill(HOME);
+    let lacked_for = written.elapsed();
+    assert!(most_lost_time(&cluster).await >= lacked_for);
+    cluster.run("promote --accept-data-loss").await.fails(1, "add --accept-loss-of 0");
+    cluster.run("promote --accept-data-loss --accept-loss-of 0").await.text();
+    assert_eq!(cluster.run("get lobby last").await.status, Some(3), "the copy had caught up");
+}
+
+#[tokio::test]
+async fn recover_keeps_the_standby_region_while_a_node_is_left_at_home_and_says_when_none_is() {
+    let mut cluster = with_standby("dead_after = '2s'").await;
+    cluster.kill([2]);
+    eventually("it is dead", async || cluster.status().await.nodes[2].state == "dead").await;
+    cluster.run("put lobby key kept").await.text();
+    eventually("the far nodes know", async || {
+        FAR.into_iter().all(|node| map_of(&cluster, node).nodes()[2].state == NodeState::Dead)
+    })
+    .await;
+    eventually("they know their ages", async || {
+        cluster.status().await.standby.unwrap().oldest_copy_ms.is_some()
+    })
+    .await;
+    cluster.kill([0, 1]);
+    let promotion = cluster.run("recover --lost 1,2,3 --dry-run").await;
+    assert!(promotion.stderr.contains("may lack the writes of"), "{promotion:?}");
+    assert!(promotion.text().contains("the standby region (x,y,z) becomes the cluster"));
+
+    cluster.restart(2);
+    eventually("it is back", async || cluster.status().await.nodes[2].up).await;
+    let said = cluster.run("recover --lost 1,2 --accept-data-loss").await.text();
+    assert!(!said.contains("becomes the cluster"), "{said}");
+    eventually("it leads", async || cluster.status().await.nodes[0].leaders == SHARDS).await;
+    assert_eq!(cluster.status().await.standby.unwrap().racks, ["x", "y", "z"]);
+    assert_eq!(cluster.run("get lobby key").await.text().trim(), "kept");
+}
+
+#[tokio::test]
+async fn a_far_node_that_is_still_marked_dead_is_promoted() {
+    let mut cluster = found("dead_after = '2s'").await;
+    start(&mut cluster, 3..4).await;
+    await_far_copies(&cluster).await;
+    cluster.run("put lobby key kept").await.text();
+    cluster.run("purge --wait").await.text();
+    cluster.kill([3]);
+    let is_dead = |node| map_of(&cluster, node).nodes()[3].state == NodeState::Dead;
+    eventually("it is dead", async || HOME.into_iter().all(is_dead)).await;
+    // It learns that from a node that cannot take it back.
+    cluster.kill([0, 1]);
+    cluster.restart(3);
+    let is_dead = async || map_of(&cluster, 3).nodes()[3].state == NodeState::Dead;
+    eventually("it knows", is_dead).await;
+    cluster.kill([2]);
+    eventually("it is up", async || cluster.status().await.nodes[3].up).await;
+    cluster.run("promote --accept-data-loss --accept-loss-of 0,1,2,3,4,5,6,7").await.text();
+    let status = cluster.status().await;
+    assert_eq!((status.standby, &*status.nodes[0].state), (None, "active"));
+    assert_eq!(cluster.run("get lobby key").await.text().trim(), "kept");
 }
 
 #[tokio::test]

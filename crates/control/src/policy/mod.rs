@@ -350,10 +350,24 @@ impl Draft<'_> {
         let lost = self.nodes.iter_mut().filter(|node| lost.contains(&node.id.0));
         lost.for_each(|node| node.state = NodeState::Removed);
         self.preferences = self.preferences.after_loss(&self.nodes);
+        self.revive_last_nodes();
         self.epoch = self.epoch.plus(1);
         let marked = upgrade::format_after_loss(&self.nodes, self.survey);
         self.format = self.format.max(marked.unwrap_or_default()).max(FormatVersion::V7);
         Ok(())
+    }
+
+    /// A dead node returns once a node with voters has dialled it. If none is left, the survey must do.
+    fn revive_last_nodes(&mut self) {
+        let roles = self.preferences.roles(&self.nodes);
+        if roles.iter().any(|role| role.has_voters) {
+            return;
+        }
+        for (node, role) in self.nodes.iter_mut().zip(roles) {
+            if node.state == NodeState::Dead && !role.is_far && self.survey.is_up(node.id) {
+                node.state = NodeState::Active;
+            }
+        }
     }
 
     /// A node that has been removed is about to exit, so no shard may be rescued on it.

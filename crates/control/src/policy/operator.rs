@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use flotilla_placement::{NodeState, Preferences, have_room};
+use flotilla_placement::{NodeState, Preferences, Role, have_room};
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_proto::v1::{ChangeNodesRequest, SetRacksRequest};
 use flotilla_types::{NodeId, ShardId};
@@ -50,17 +50,21 @@ impl Draft<'_> {
             self.check_room_for_voters(&next)?;
         }
         if changes().any(|(now, then)| now.has_standbys && then.has_voters) {
-            self.check_far_copies_keep_up()?;
+            self.check_far_copies_keep_up(&then)?;
         }
         self.preferences = next;
         Ok(())
     }
 
     /// Once the regions have changed places, the map no longer says that these copies are behind, and a recovery would
-    /// take them unnamed. A shard that is still moving does not count, so that a change of places can be taken back.
-    fn check_far_copies_keep_up(&self) -> Verdict {
+    /// take them unnamed. A shard whose voters have yet to leave that region does not count, so that a change of places
+    /// can be taken back. `roles` are those after the change.
+    fn check_far_copies_keep_up(&self, roles: &[Role]) -> Verdict {
+        let comes_home =
+            |node: &NodeId| self.map.role(*node).is_far && roles[node.0 as usize - 1].has_voters;
         let is_behind = |&shard: &ShardId| {
-            self.map.lacks_far_copy(shard) && self.map.previous_replicas(shard).is_empty()
+            self.map.lacks_far_copy(shard)
+                && !self.map.settled_replicas(shard).iter().any(comes_home)
         };
         match self.map.shards().filter(is_behind).count() {
             0 => Ok(()),

@@ -375,3 +375,54 @@ fn the_cluster_keeps_users_only_once_format_7_is_in_force() {
         );
     }
 }
+
+fn set_standby(racks: &str) -> Kind {
+    let standby = Some(flotilla_proto::v1::Racks { names: vec![racks.into()] });
+    Kind::Racks(flotilla_proto::v1::SetRacksRequest { standby, ..Default::default() })
+}
+
+/// Three nodes in the rack `home`, and `far` more in the standby region `far`. Every far copy is current.
+fn two_regions(far: u32) -> ClusterMap {
+    let seat = |id| NodeInfo {
+        id: NodeId(id),
+        addr: format!("node-{id}"),
+        rack: if id <= 3 { "home" } else { "far" }.into(),
+        incarnation: Incarnation(1),
+        state: NodeState::Active,
+    };
+    let founded = flotilla_placement::found(Default::default(), (1..=3).map(seat).collect(), 4, 16);
+    let mut map = founded.unwrap().with_format(FormatVersion::V7);
+    let preferences = Some(Preferences { standby: ["far".into()].into(), ..Default::default() });
+    let joined = Delta { nodes: (4..4 + far).map(seat).collect(), preferences, ..map.next_delta() };
+    map.apply(&Planner::new(Default::default()).complete(&map, joined)).unwrap();
+    map.apply(&Delta { caught_up: map.shards().collect(), ..map.next_delta() }).unwrap();
+    map
+}
+
+#[test]
+fn regions_do_not_change_places_while_a_moving_shard_is_behind_unless_it_is_moving_back() {
+    let fall_behind = |map: &mut ClusterMap| {
+        map.apply(&Delta { fell_behind: vec![ShardId(0)], ..map.next_delta() }).unwrap()
+    };
+    let mut map = two_regions(3);
+    fall_behind(&mut map);
+    map.add_holder(ShardId(0), NodeId(6));
+    let refusal = change(&mut map, &[], set_standby("home")).unwrap_err();
+    assert!(refusal.message().contains("is behind with 1 shards"), "{refusal}");
+
+    let mut map = two_regions(3);
+    change(&mut map, &[], set_standby("home")).unwrap();
+    fall_behind(&mut map);
+    change(&mut map, &[], set_standby("far")).unwrap();
+}
+
+#[test]
+fn a_hold_puts_off_a_far_nodes_return_only_if_its_standbys_have_gone_elsewhere() {
+    for (far, state_after) in [(1, NodeState::Active), (3, NodeState::Dead)] {
+        let mut map = two_regions(far);
+        change(&mut map, &[4], Kind::Silent(4)).unwrap();
+        map.apply(&Delta { held_until: Some(WallTime(60_000)), ..map.next_delta() }).unwrap();
+        _ = change(&mut map, &[], Kind::Returned(4));
+        assert_eq!((state(&map, 4), map.hold().is_some()), (state_after, true));
+    }
+}

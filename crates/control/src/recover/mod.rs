@@ -85,6 +85,8 @@ pub struct Recovery {
     pub gaps: Gaps,
     /// The [age](crate::in_touch) of the oldest standby, when the plan was first made. `None` if that is not known.
     pub alone_for: Option<Duration>,
+    /// The racks of the standby region, if it becomes the cluster because no other node is left.
+    pub promoted: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +120,7 @@ impl Recovery {
     ) -> Result<Recovery, RecoverError> {
         let informed = best_informed(dialer, dialer.name(), addrs, true).await?;
         let (map, survey) = newest_map(dialer, informed, None).await?;
-        let is_standby = |&node: &NodeId| map.role(node).has_standbys && !lost.contains(&node);
+        let is_standby = |&node: &NodeId| map.role(node).is_far && !lost.contains(&node);
         if !present(&map).map(|seat| seat.id).any(|node| is_standby(&node)) {
             return Err(RecoverError::NoStandby);
         }
@@ -138,7 +140,7 @@ impl Recovery {
     ) -> Result<Recovery, RecoverError> {
         check_lost(&map, &survey, &lost)?;
         check_silent(dialer, &map, &lost).await?;
-        let alone_for = survey.oldest_far_copy(&map);
+        let alone_for = survey.oldest_far_copy(&map, &lost);
         Ok(Recovery { alone_for, ..Recovery::look(dialer, (map, survey), lost, None).await? })
     }
 
@@ -151,7 +153,10 @@ impl Recovery {
         let leaders = survey.leaders();
         let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
         let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
+        let left = present(&map).filter(|seat| !lost.contains(&seat.id));
+        let preferences = map.preferences();
         let mut recovery = Recovery {
+            promoted: &preferences.standby - &preferences.after_loss(left).standby,
             dialer: dialer.clone(),
             map,
             up: survey.reports.keys().copied().collect(),

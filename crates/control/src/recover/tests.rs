@@ -36,6 +36,7 @@ fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Result<Recov
         unsaved: Unsaved::new(),
         gaps: Gaps::default(),
         alone_for: None,
+        promoted: BTreeSet::new(),
     };
     recovery.judge(ShardId(0), &Remains(replicas.iter().map(replica).collect()), &survey)?;
     Ok(recovery)

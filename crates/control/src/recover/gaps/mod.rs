@@ -10,7 +10,7 @@
 //! deleted the replica.
 //!
 //! A copy that is not whole is the usual survivor of a lost majority. It needs naming only if a move has overtaken it,
-//! or if it is a standby that was known to be behind.
+//! or if it is a standby that was known to be behind, or whose disk may have lost some of it.
 
 #[cfg(test)]
 mod tests;
@@ -37,7 +37,8 @@ pub enum Gap {
     BeforeMove,
     /// In a set of snapshots, too few of its voters' disks show that the best copy is whole, or it is unsound itself.
     Unproved,
-    /// Only the standby is left, and it had yet to catch up, was being replaced or is unsound.
+    /// Only the standby is left, and it had yet to catch up or was being replaced, or its disk is damaged, old or
+    /// unconfirmed.
     Behind,
 }
 
@@ -76,7 +77,8 @@ pub enum GapError {
     UnknownShard(ShardId),
     #[error(
         "{} shards would begin empty, or lack more than their latest writes, so no shard was given up. Start any \
-         disk that held them, or restore another set of snapshots or a backup. To go on without what they lack, {}",
+         disk that held them, vouch for a far node that has only rebooted, or restore another set of snapshots or a \
+         backup. To go on without what they lack, {}",
         .0.len(), how_to_name(.0)
     )]
     Unnamed(Vec<ShardId>),
@@ -92,6 +94,11 @@ fn how_to_name(shards: &[ShardId]) -> String {
 }
 
 impl Gaps {
+    /// Whether `node` is in the standby region, or was until this run. Call after [`Recovery::find_gaps`].
+    pub fn is_far(&self, node: NodeId) -> bool {
+        self.far_copies.nodes.contains(&node)
+    }
+
     /// Fails if any shard with a gap has not been named.
     pub fn check_named(&self) -> Result<(), GapError> {
         let unnamed = self.found.keys().filter(|shard| !self.named.contains(shard));
@@ -155,7 +162,7 @@ type Disks = BTreeMap<NodeId, Disk>;
 /// What one node that answers holds. Both lists are by shard.
 #[derive(Clone, Debug, Default)]
 struct Disk {
-    /// Those of which it has forgotten nothing, up to the moment at which it was copied.
+    /// Those of which it has forgotten nothing, up to the moment at which it was copied. The present one is first.
     incarnations: Vec<Incarnation>,
     /// In use, in quarantine, or kept after a move.
     copies: BTreeMap<u32, Remnant>,
@@ -189,15 +196,29 @@ impl Evidence<'_> {
             && self.map.all_holders(self.shard).any(|node| node == copy.node)
     }
 
-    /// A standby that is better than a voter's copy lacks no more than that one does.
+    /// A standby that is no worse than a voter's intact copy lacks no more than that one does.
     fn is_behind(&self, standby: &Remnant) -> bool {
-        let is_left = |voter: &Member| {
-            self.disks.get(&voter.id.node).is_some_and(|it| it.copies.contains_key(&self.shard.0))
+        let is_no_better = |voter: &Member| {
+            let copy = self.disks.get(&voter.id.node).and_then(|it| it.copies.get(&self.shard.0));
+            copy.is_some_and(|it| {
+                it.serial == voter.id.serial
+                    && self.is_intact(it)
+                    && it.last() <= standby.last_usable()
+            })
         };
-        let is_unsound =
-            standby.damaged || standby.diverged || standby.last_usable() < standby.last();
-        (is_unsound || self.far_copies.behind.contains(&self.shard))
-            && !standby.membership.voters().any(is_left)
+        (!self.is_intact(standby) || self.far_copies.behind.contains(&self.shard))
+            && !standby.membership.voters().any(is_no_better)
+    }
+
+    /// Whether `copy` is known to have all that it ever took. One that an earlier incarnation of its disk made has been
+    /// salvaged. Its quarantine would not show that, since the run's own fence is reported as one too.
+    fn is_intact(&self, copy: &Remnant) -> bool {
+        let present = self.disks.get(&copy.node).and_then(|disk| disk.incarnations.first());
+        let is_it = |it: &&Member| (it.id.node, it.id.serial) == (copy.node, copy.serial);
+        let member = copy.membership.members.iter().find(is_it);
+        member.is_some_and(|it| Some(&it.incarnation) == present)
+            && !(copy.rejoining || copy.damaged || copy.diverged)
+            && copy.last_usable() == copy.last()
     }
 
     fn would_vote(&self, voter: &Member, best: &Remnant) -> bool {
