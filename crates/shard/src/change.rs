@@ -27,8 +27,8 @@ pub enum ChangeKind<'a> {
     Appended(NewRecord<'a>),
     /// The new bytes of the record at `position`. Its marker follows, with the same version.
     Replaced { position: u64, value: &'a [u8] },
-    /// The log's trim mark has risen to `before`.
-    Trimmed { before: u64 },
+    /// The log's trim mark has risen to `before`. In a log that was restored, it is `stored` higher up.
+    Trimmed { before: u64, stored: u64 },
     /// The log's trim mark is now the change's version.
     LogDropped,
     /// A restore has emptied the log. The records that follow may have positions below any that it has had.

@@ -15,7 +15,7 @@ pub(crate) mod taps;
 #[cfg(test)]
 mod tests;
 
-use flotilla_shard::feed::{PageRequest, Standing, Walk};
+use flotilla_shard::feed::{PageRequest, Standing, Stored, Walk};
 use flotilla_types::Error;
 use flotilla_types::feed::Change;
 
@@ -32,8 +32,7 @@ pub struct Ask {
 /// What the host tells a session of one shard.
 #[derive(Debug)]
 pub enum Notice {
-    /// With the shard's counter after it.
-    Changed(Change, u64),
+    Changed(Change, Stored),
     Confirmed {
         serial: u64,
         standing: Standing,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use flotilla_shard::feed::{Page, Position};
+use flotilla_shard::feed::{Page, Position, Stored};
 use flotilla_types::feed::{Change, Kind};
 use flotilla_types::{Moment, PackedChanges, limits};
 
@@ -26,7 +26,7 @@ pub(super) struct Queue {
 }
 
 enum Entry {
-    Change(Change, u64),
+    Change(Change, Stored),
     /// Every change up to this counter has come before.
     Progress(u64),
     /// With the serial of its ask.
@@ -67,15 +67,17 @@ impl Queue {
     }
 
     #[inline]
-    pub fn push_change(&mut self, change: Change, counter: u64, now: Moment, held: &mut Held) {
+    pub fn push_change(&mut self, change: Change, stored: Stored, now: Moment, held: &mut Held) {
         self.has_edits |= matches!(change.kind, Kind::Erased | Kind::Replaced);
         held.change_bytes += change.bytes();
-        self.push(Entry::Change(change, counter), now);
+        self.push(Entry::Change(change, stored), now);
     }
 
     pub fn push_progress(&mut self, counter: u64, now: Moment) {
         match self.entries.back_mut() {
-            Some((_, Entry::Change(_, last) | Entry::Progress(last))) => *last = counter,
+            Some((_, Entry::Change(_, Stored { counter: last, .. }) | Entry::Progress(last))) => {
+                *last = counter
+            }
             _ => self.push(Entry::Progress(counter), now),
         }
     }
@@ -131,15 +133,15 @@ impl Queue {
         };
         while batch.bytes < most_bytes && self.ready_since().is_some() {
             match self.entries.pop_front().expect("it is ready") {
-                (_, Entry::Change(change, counter)) => {
+                (_, Entry::Change(change, stored)) => {
                     held.change_bytes -= change.bytes();
-                    if batch.tells_missed && position.may_miss_by(&change) {
+                    if batch.tells_missed && position.may_miss_by(&change, stored) {
                         push(batch, Change { kind: Kind::Missed, ..change.clone() }, 0);
                     }
                     if position.wants(&change) {
                         push(batch, change, self.entries.len());
                     }
-                    position.raise(counter);
+                    position.raise(stored.counter);
                     taken.has_moved = true;
                 }
                 (_, Entry::Progress(counter)) => taken.has_moved |= position.raise(counter),
@@ -221,7 +223,7 @@ mod tests {
             [("room", &record), ("copy", &record), ("room", &Kind::Erased), ("room", &record)]
         {
             let change = Change { partition: room.into(), version: 5, ..kind.clone().into() };
-            queue.push_change(change, 9, Moment(0), &mut held);
+            queue.push_change(change, Stored { counter: 9, mark: 9 }, Moment(0), &mut held);
         }
         queue.take(
             &mut Position::decode(ShardId(0), &[]).unwrap(),

@@ -207,11 +207,11 @@ impl Session {
                 {
                     self.fall_behind(shard)
                 }
-                Notice::Changed(_, counter) if fed.leaves_its_epoch(counter) => {
+                Notice::Changed(_, stored) if fed.leaves_its_epoch(stored.counter) => {
                     self.walk_again(shard)
                 }
-                Notice::Changed(change, counter) => {
-                    fed.queue.push_change(change, counter, now, &mut self.held);
+                Notice::Changed(change, stored) => {
+                    fed.queue.push_change(change, stored, now, &mut self.held);
                     self.ready.extend(fed.becomes_ready().then_some(shard));
                 }
                 Notice::Confirmed { serial, standing, applied, walk } => {

@@ -114,7 +114,7 @@ impl Taps {
                 && let Some(copy) = copy.get_or_insert_with(|| change.for_feed(&mut self.copier))
                 && feed.group.as_ref().is_none_or(|it| it.has(copy))
             {
-                feed.notices.push((shard, Notice::Changed(copy.clone(), change.version)));
+                feed.notices.push((shard, Notice::Changed(copy.clone(), change.stored())));
             }
         }
     }

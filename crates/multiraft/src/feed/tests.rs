@@ -34,7 +34,13 @@ impl Rig {
         rig.run(50);
         assert_eq!(rig.session.take(rig.now).unwrap().live_shards, 1);
         rig.session.on_notices(
-            vec![(ShardId(0), Notice::Changed(Kind::Put.into(), 1))],
+            vec![(
+                ShardId(0),
+                Notice::Changed(
+                    Kind::Put.into(),
+                    flotilla_shard::feed::Stored { counter: 1, mark: 1 },
+                ),
+            )],
             usize::MAX,
             rig.now,
         );

@@ -66,7 +66,7 @@ impl Shard {
                         partition,
                         name,
                         version,
-                        ChangeKind::Trimmed { before: state.shown_mark },
+                        ChangeKind::Trimmed { before: state.shown_mark, stored: state.mark },
                     );
                 }
                 (Change::BeginLog(.., past_shards), Some(Step::Log(Some(state)))) => {

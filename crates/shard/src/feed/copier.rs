@@ -5,7 +5,25 @@ use flotilla_types::{Copier, RecordKind};
 
 use crate::{ChangeKind, NewRecord};
 
+/// Where a change lies among the shard's own numbers. Those that it shows differ in a log that was restored.
+#[derive(Clone, Copy, Debug)]
+pub struct Stored {
+    /// The shard's, after the change.
+    pub counter: u64,
+    /// If it removes records, they lie below this.
+    pub mark: u64,
+}
+
 impl crate::Change<'_> {
+    #[inline]
+    pub fn stored(&self) -> Stored {
+        let mark = match self.kind {
+            ChangeKind::Trimmed { stored, .. } => stored,
+            _ => self.version,
+        };
+        Stored { counter: self.version, mark }
+    }
+
     /// `None` for one that says nothing more than the one before.
     #[inline]
     pub fn for_feed(&self, copier: &mut Copier) -> Option<Change> {
@@ -22,7 +40,7 @@ impl crate::Change<'_> {
                 }
             },
             ChangeKind::Replaced { position, value } => (Kind::Replaced, position, value),
-            ChangeKind::Trimmed { before } => (Kind::Trimmed, before, &[]),
+            ChangeKind::Trimmed { before, .. } => (Kind::Trimmed, before, &[]),
             ChangeKind::LogDropped | ChangeKind::LogRestored => (Kind::Trimmed, version, &[]),
             ChangeKind::Put { value, .. } => (Kind::Put, version, value),
             ChangeKind::Deleted => (Kind::Deleted, version, &[]),

@@ -136,10 +136,12 @@ impl Walker<'_> {
             let room = self.walk.request.page_bytes.saturating_sub(self.bytes);
             let StoredPage { records, mut more, trimmed_before } =
                 self.read(&log, from, room / RECORD_BYTES + 2)?;
-            trimmed_before.into_iter().for_each(|mark| self.tell_if_missed(parts, mark, mark));
-            // The marker of an edit may be among what has expired.
-            if let Some(mark) = trimmed_before.filter(|_| removals) {
-                self.push(parts, Kind::Trimmed, mark, &[]);
+            if let Some((stored, shown)) = trimmed_before {
+                self.tell_if_missed(parts, stored, shown);
+                // The marker of an edit may be among what has expired.
+                if removals {
+                    self.push(parts, Kind::Trimmed, shown, &[]);
+                }
             }
             for (Record { position, time, kind, value }, places) in records {
                 let Places { own, target: edited } = places;

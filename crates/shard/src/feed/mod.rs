@@ -18,6 +18,7 @@ use flotilla_types::feed::{Change, GroupView, Kind};
 use flotilla_types::{Error, PackedChanges, ShardTime};
 
 use self::changed::Recent;
+pub use self::copier::Stored;
 use self::position::{LastPage, Part, Place};
 pub use self::position::{Point, Position};
 use self::walker::{Search, Walker};
@@ -147,15 +148,26 @@ impl Standing {
 
 impl Walk {
     /// May wait for the disk.
+    ///
+    /// A group finishes a walk that was cut short before it takes the next one past the marks. So its position never
+    /// has more parts among the logs than it can keep, and no record comes twice.
     pub fn run(self) -> Result<Page, EngineError> {
         let (mut walker, mut position) = (Walker::new(&self), self.request.position.clone());
         if self.begins_with_reset {
             walker.changes.push(&Change::from(Kind::Reset(self.header.tokens)));
         }
-        while let [Part { from, through }, later @ ..] = &mut position.rest[..] {
+        let after_marks = Place::AFTER_MARKS;
+        while let [Part { from, through }, later @ ..] = &position.rest[..] {
             let search = Search::Changes { since: *through, removals: !position.lacks_the_rest };
-            if let Some(stop) = walker.walk(search, from, later.first().map(|it| &it.from))? {
-                *from = stop;
+            let next = later.first().map(|it| &it.from);
+            let stop = if self.finishes_first(&position.rest) && next > Some(&after_marks) {
+                let stop = walker.walk(search, from, Some(&after_marks))?;
+                stop.or_else(|| Some(from.max(&after_marks).clone()))
+            } else {
+                walker.walk(search, from, next)?
+            };
+            if let Some(stop) = stop {
+                position.rest[0].from = stop;
                 break;
             }
             position.rest.remove(0);
@@ -175,14 +187,21 @@ impl Walk {
         Ok(Page { changes: walker.changes, position, read_bytes: walker.read_bytes })
     }
 
-    /// Adds half a page of the last part, which a consumer whose walks are always cut short would never reach.
+    fn finishes_first(&self, rest: &[Part]) -> bool {
+        self.request.group.is_some()
+            && matches!(rest, [.., before, last] if before.through > last.through)
+    }
+
+    /// Adds at least half a page of the last part, which a consumer whose walks are always cut short would never reach.
     /// What it covers joins the part before, so it has no records newer than that part's counter.
     fn walk_ahead(&self, walker: &mut Walker, rest: &mut Vec<Part>) -> Result<(), EngineError> {
         // The marks tell a group what it has missed, by the counters of the parts that are left.
-        let awaits_marks = |it: &Part| it.from < Place::before(Space::Items, 0u32);
+        let awaits_marks = |it: &Part| it.from < Place::AFTER_MARKS;
         if self.request.group.is_some() && rest.first().is_some_and(awaits_marks) {
             return Ok(());
         }
+        let half = self.request.page_bytes / 2;
+        let taken = if self.finishes_first(rest) { walker.bytes.min(half) } else { half };
         let (until, last) = match &mut rest[..] {
             [.., before, last] if before.through > last.through => (before.through, last),
             [last] => (u64::MAX, last),
@@ -190,7 +209,7 @@ impl Walk {
         };
         let mut ahead = Walker::new(self);
         ahead.changes = std::mem::take(&mut walker.changes);
-        (ahead.until, ahead.bytes) = (until, self.request.page_bytes / 2);
+        (ahead.until, ahead.bytes) = (until, taken);
         let search = Search::Changes { since: last.through, removals: true };
         match ahead.walk(search, &last.from, None)? {
             Some(stop) => last.from = stop,

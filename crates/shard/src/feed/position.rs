@@ -18,7 +18,7 @@ use flotilla_types::feed::{Change, Kind};
 use flotilla_types::limits::NAME_BYTES;
 use flotilla_types::{Epoch, Error, ShardId, ShardTime, Token};
 
-use super::Standing;
+use super::{Standing, Stored};
 use crate::Slot;
 use crate::keys::{self, Key, NAME_AT, Partition, Parts, Space};
 use crate::pack::{unzigzag, zigzag};
@@ -27,6 +27,7 @@ const UNCHECKED: u8 = 1;
 const CHECKED: u8 = 2;
 const WITH_LAST_PAGE: u8 = 3;
 /// Each walk that is cut short can leave one more. Beyond this two are joined, and some changes come again.
+/// A group's walk [leaves so few](super::Walk::run) that none of its records does.
 const MOST_PARTS: usize = 3;
 
 #[derive(Clone, Debug, Default)]
@@ -93,6 +94,9 @@ pub(super) struct Place {
 }
 
 impl Place {
+    pub const AFTER_MARKS: Place =
+        Place { space: Space::Items as u8, token: 0, name: Vec::new(), position: 0 };
+
     pub fn before(space: Space, token: impl Into<u64>) -> Place {
         Place { space: space as u8, token: token.into(), ..Place::default() }
     }
@@ -170,14 +174,14 @@ impl Position {
         }
     }
 
-    /// Whether records below `mark` may be among those that the walk has yet to give. A walk from the beginning
+    /// Whether records stored below `mark` may be among those that the walk has yet to give. A walk from the beginning
     /// awaits every record that its log has ever had.
     pub(super) fn may_await(&self, mark: u64) -> bool {
         self.rest.iter().any(|it| mark > it.through + 1)
     }
 
     /// Whether a change that is reported as it happens may remove records which were left to the walk.
-    pub fn may_miss_by(&self, change: &Change) -> bool {
+    pub fn may_miss_by(&self, change: &Change, stored: Stored) -> bool {
         let Some(first) = self.rest.first() else { return false };
         let partition = Partition { slot: Slot(0), token: change.token, name: &change.partition };
         let end = match change.kind {
@@ -185,7 +189,7 @@ impl Position {
             Kind::PartitionDropped => partition.keys(Space::Records).end,
             _ => return false,
         };
-        end >= first.from.key(Slot(0)) && self.may_await(change.version)
+        end >= first.from.key(Slot(0)) && self.may_await(stored.mark)
     }
 
     pub(super) fn begin(&mut self, now: Point) {
@@ -204,9 +208,9 @@ impl Position {
             return;
         }
         if let Ok([first, second, third]) = <&[Part; MOST_PARTS]>::try_from(&self.rest[..]) {
-            // The two between which the fewest changes were made.
+            // Two among the marks, or else the two between which the fewest changes were made.
             let gap = |it: &Part| it.through.abs_diff(second.through);
-            let at = usize::from(gap(third) < gap(first));
+            let at = usize::from(second.from > Place::AFTER_MARKS && gap(third) < gap(first));
             let later = self.rest.remove(at + 1);
             self.rest[at].through = self.rest[at].through.min(later.through);
         }

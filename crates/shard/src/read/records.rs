@@ -65,8 +65,8 @@ impl Wanted {
 /// A page for a reader that goes by where records are stored.
 pub(crate) struct StoredPage {
     pub records: Vec<(Record, Places)>,
-    /// As it is shown, if any records from the reader's position on may have gone.
-    pub trimmed_before: Option<u64>,
+    /// As it is stored and as it is shown, if any records from the reader's position on may have gone.
+    pub trimmed_before: Option<(u64, u64)>,
     pub more: bool,
 }
 
@@ -252,7 +252,8 @@ pub(crate) fn log_page(
     read.fill(view, header.last_drop)?;
     read.damage.take().map_or(Ok(()), Err)?;
     Ok(StoredPage {
-        trimmed_before: Some(read.shown_mark).filter(|&it| from.max(1) < read.mark && it > 1),
+        trimmed_before: Some((read.mark, read.shown_mark))
+            .filter(|it| from.max(1) < it.0 && it.1 > 1),
         more: read.room.is_spent(),
         records: read
             .page

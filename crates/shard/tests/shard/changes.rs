@@ -39,7 +39,7 @@ fn every_kind_of_change_is_reported_in_order() {
         (Mutation::PutWithTtl { key: "t".into(), value: "".into(), ttl }, "4 t Put until 1001"),
         (Mutation::Delete { key: "a".into() }, "5 a Deleted"),
         (Mutation::Erase { log: LOG, position: 1 }, "6 log Erasure(1)"),
-        (Mutation::Trim { log: LOG, before: 2 }, "6 log Trimmed { before: 2 }"),
+        (Mutation::Trim { log: LOG, before: 2 }, "6 log Trimmed { before: 2, stored: 2 }"),
         (Mutation::DropLog { log: LOG }, "7 log LogDropped"),
         (Mutation::DropKeys { prefix: "p".into() }, "8 p KeysDropped"),
         (Mutation::DropPartition, "9  PartitionDropped"),

@@ -1,13 +1,13 @@
 //! Walks that the model's few names do not reach.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::feed::{Page, PageRequest, Position};
 use flotilla_shard::*;
-use flotilla_types::feed::{Kind, Mirror};
+use flotilla_types::feed::{GroupView, Kind, Mirror};
 use flotilla_types::*;
 use rand::prelude::*;
 
@@ -413,4 +413,100 @@ fn a_page_has_only_so_many_edited_logs_since_each_is_a_read_of_its_own() {
     let page =
         replica.shard.walk(request, &Default::default(), &replica.view).unwrap().run().unwrap();
     assert!((100..=256).contains(&page.changes.len()), "{}", page.changes.len());
+}
+
+fn page_for_a_group(replica: &Replica<MemEngine>, position: &mut Position) -> PackedChanges {
+    let request = PageRequest {
+        position: position.clone(),
+        prefix: Bytes::new(),
+        page_bytes: 4 << 10,
+        group: Some(GroupView { log: Some(LOG) }),
+    };
+    let page = replica.shard.walk(request, &Arc::default(), &replica.view).unwrap().run().unwrap();
+    *position = page.position;
+    page.changes
+}
+
+/// Its records are shown at 1 to 200, below the counter at which the group was last whole.
+fn group_amid_a_restored_log() -> (Replica<MemEngine>, Position) {
+    let mut replica = Replica::in_memory();
+    (0..300).for_each(|_| _ = replica.write(put("key", 1)));
+    let mut position = Position::decode(ShardId(0), Position::FROM_NOW).unwrap();
+    page_for_a_group(&replica, &mut position);
+    let max_age = Some(Duration::from_secs(60));
+    let begin = Restoring::Begin { trimmed_before: 0, max_age, past_shards: Bytes::new() };
+    let restore = |replica: &mut Replica<MemEngine>, step| {
+        let write = replica.new_write(replica.wall(), Mutation::restore(LOG, step));
+        replica.send_in_format(7, &write).unwrap();
+    };
+    restore(&mut replica, begin);
+    for position in 1..=200 {
+        let (time, kind) = (replica.wall(), RecordKind::Data);
+        let record = Record { position, time, kind, value: "hello".into() };
+        restore(&mut replica, Restoring::Record(record));
+    }
+    position.rewind();
+    page_for_a_group(&replica, &mut position);
+    assert!(!position.is_whole());
+    (replica, position)
+}
+
+#[test]
+fn a_group_is_told_of_restored_records_that_expire_before_it_has_them() {
+    let (mut replica, mut position) = group_amid_a_restored_log();
+    replica.wait(Duration::from_secs(61));
+    replica.propose(Command::tick()).unwrap();
+    let mut changes = page_for_a_group(&replica, &mut position).unpack();
+    assert!(changes.any(|it| (it.kind, it.version) == (Kind::Missed, 201)));
+}
+
+#[test]
+fn a_group_is_told_of_restored_records_that_are_trimmed_before_it_has_them() {
+    let (mut replica, position) = group_amid_a_restored_log();
+    let trim = replica.new_write(replica.wall(), Mutation::Trim { log: LOG, before: 150 });
+    let (command, mut told) = (replica.stamp(Command::write(&trim)), Vec::new());
+    let mut note = |it: &Change| {
+        let change = it.for_feed(&mut Copier::default()).unwrap();
+        told.push((change.version, position.may_miss_by(&change, it.stored())));
+    };
+    while let Applied::Needs(fetch) = replica.shard.apply(&command, &replica.view, Some(&mut note))
+    {
+        replica.shard.supply(fetch.run().unwrap());
+    }
+    assert_eq!(told, [(150, true)]);
+}
+
+#[test]
+fn a_group_whose_walks_are_cut_short_gets_each_record_once_or_is_told_that_it_has_gone() {
+    for seed in 0..20 {
+        let (mut replica, mut dice) = (Replica::in_memory(), StdRng::seed_from_u64(seed));
+        let mut position = Position::decode(ShardId(0), &[]).unwrap();
+        let (mut awaited, mut given) = (HashSet::new(), HashSet::new());
+        for turn in 0.. {
+            let appends = if turn < 60 { dice.random_range(0..80) } else { 0 };
+            for _ in 0..appends {
+                let room = dice.random_range(0..100);
+                write_to(&mut replica, room, append(10));
+                let position = replica.shard.standing().counter;
+                awaited.insert((Bytes::from(room.to_string()), position));
+                if dice.random_ratio(1, 5) && seed % 2 == 1 {
+                    write_to(&mut replica, room, Mutation::Trim { log: LOG, before: position });
+                }
+            }
+            if appends > 0 {
+                position.rewind();
+            } else if turn >= 60 && position.is_whole() {
+                break;
+            }
+            for change in page_for_a_group(&replica, &mut position).unpack() {
+                let (room, at) = (change.partition, change.version);
+                match change.kind {
+                    Kind::Record(_) => assert!(given.insert((room, at)), "seed {seed}: a repeat"),
+                    Kind::Missed => awaited.retain(|it| it.0 != room || it.1 >= at),
+                    _ => {}
+                }
+            }
+        }
+        assert!(awaited.is_subset(&given), "seed {seed}: a record has gone in silence");
+    }
 }
