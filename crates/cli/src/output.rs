@@ -4,11 +4,13 @@
 //! Lines go out in pieces that a pipe takes whole or not at all. So even SIGKILL leaves no short line torn there,
 //! and each piece shows that the reader is still reading.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FileType, fdatasync, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fdatasync, fstat, tell};
 
 /// Linux's `PIPE_BUF`.
 const PIECE_BYTES: usize = 4096;
@@ -18,12 +20,17 @@ const PATIENCE: Duration = Duration::from_secs(2);
 struct State {
     is_stopping: bool,
     is_amid_line: bool,
+    has_ended_unread_line: bool,
     /// When the write or sync that is under way began.
     offered_at: Option<Instant>,
 }
 
-static STATE: Mutex<State> =
-    Mutex::new(State { is_stopping: false, is_amid_line: false, offered_at: None });
+static STATE: Mutex<State> = Mutex::new(State {
+    is_stopping: false,
+    is_amid_line: false,
+    has_ended_unread_line: false,
+    offered_at: None,
+});
 static CHANGED: Condvar = Condvar::new();
 
 fn state() -> MutexGuard<'static, State> {
@@ -46,6 +53,28 @@ pub fn print(lines: &[u8]) -> io::Result<()> {
         written?;
     }
     Ok(())
+}
+
+/// Ends a line that a full disk or a crash has cut short in the output's file, so that it neither passes for a whole
+/// one nor swallows the next.
+pub fn end_cut_line() -> io::Result<()> {
+    let stat = fstat(io::stdout())?;
+    if !FileType::from_raw_mode(stat.st_mode).is_file() {
+        return Ok(());
+    }
+    let appends = fcntl_getfl(io::stdout())?.contains(OFlags::APPEND);
+    let next = if appends { stat.st_size as u64 } else { tell(io::stdout())? };
+    let (Some(at), mut last) = (next.checked_sub(1), [0]) else { return Ok(()) };
+    // The output itself is open only for writing.
+    match File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, at)) {
+        Ok(()) if last == *b"\n" => Ok(()),
+        Ok(()) => print(b"\t(cut short)\n"),
+        // An empty line does less harm than a lost one. Its own lines are whole, so one is enough.
+        Err(_) => {
+            let has_ended = std::mem::replace(&mut state().has_ended_unread_line, true);
+            if has_ended { Ok(()) } else { print(b"\n") }
+        }
+    }
 }
 
 /// If the output is a file, makes it outlast a power loss. Nothing else can be synced.

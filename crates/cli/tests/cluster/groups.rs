@@ -399,6 +399,22 @@ async fn the_command_keeps_its_lease_for_as_long_as_a_slow_pipe_is_taking_its_ba
 }
 
 #[tokio::test]
+async fn the_command_adds_whole_lines_to_a_file_that_ends_within_one() {
+    let cluster = new_cluster(1, 1).await;
+    let position = cluster.client().await.append("chat/a", "messages", "hello").await.unwrap();
+    let (file, whole) = (tempfile::NamedTempFile::new().unwrap(), "record\tchat/a\tmessages");
+    let cut = format!("{whole}\t{position}\thel");
+    std::fs::write(&file, &cut).unwrap();
+    let output = std::fs::File::options().append(true).open(&file).unwrap();
+    let line = format!("changes --group push --log messages --addr {}", cluster.addr(0));
+    let _command = flotilla(&line).stdout(output).kill_on_drop(true).spawn().unwrap();
+    let text = || std::fs::read_to_string(&file).unwrap();
+    eventually("it is printed", async || text().ends_with("hello\n")).await;
+    let records = Vec::from_iter(text().lines().filter(|it| it.contains(whole)).map(String::from));
+    assert_eq!(records, [format!("{cut}\t(cut short)"), format!("{cut}lo")]);
+}
+
+#[tokio::test]
 async fn a_member_joins_while_the_list_of_groups_has_no_majority_and_is_listed_once_it_has() {
     let mut cluster = new_cluster(5, 20).await;
     let client = cluster.client().await;

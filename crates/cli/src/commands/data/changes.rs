@@ -244,6 +244,10 @@ fn print(changes: &[Change], is_json: bool) -> io::Result<()> {
     } else {
         Vec::from_iter(changes.iter().map(to_text)).concat()
     };
+    // For each batch, since another member may write to the same file.
+    if !lines.is_empty() {
+        output::end_cut_line()?;
+    }
     output::print(&lines)
 }
 
