@@ -6,6 +6,7 @@ inbox.py [ADDRESS]        runs one worker. Start as many as you need
 import asyncio
 import json
 import logging
+import re
 import sys
 from collections import defaultdict
 from typing import Any, NamedTuple
@@ -16,6 +17,8 @@ from flotilla import AsyncClient, AsyncMember, Batch, Change
 GROUP = "inbox"
 RENEW_EVERY_S = 2
 RETRY_PAUSE_S = 0.2
+# Each name is part of a key, which has up to 1,024 bytes.
+LONGEST_NAME_BYTES = 1000
 
 
 class Message(NamedTuple):
@@ -31,7 +34,7 @@ class Message(NamedTuple):
         try:
             fields = json.loads(record)
             return Message(room, position, time_ms, str(fields["from"]), list(fields["mentions"]))
-        except (ValueError, KeyError, TypeError):
+        except (ValueError, KeyError, TypeError, RecursionError):
             return Message(room, position, time_ms, "", [])
 
 
@@ -46,9 +49,12 @@ class Room(NamedTuple):
 
 
 async def join(store: AsyncClient, room: str, user: str) -> None:
-    """The key's version tells a late worker which messages came before the user."""
+    """The key's value tells a late worker which messages came before the user. A restore would change its version."""
+    if max(len(room.encode()), len(user.encode())) > LONGEST_NAME_BYTES:
+        raise ValueError(f"the name of a room or a user can have at most {LONGEST_NAME_BYTES} bytes")
+    key, end = f"member/{user}", (await store.read_log(f"chat/{room}", "messages", limit=1)).end
     try:
-        await store.write(f"chat/{room}", Batch().if_version(f"member/{user}", None).put(f"member/{user}", ""))
+        await store.write(f"chat/{room}", Batch().if_version(key, None).put(key, str(end)))
     except flotilla.GuardFailed:
         pass
 
@@ -72,9 +78,10 @@ async def rooms(store: AsyncClient, user: str) -> list[Room]:
 
 
 async def sync(store: AsyncClient, user: str, token: int) -> tuple[list[dict[str, Any]], int] | None:
-    """What has happened in all the user's rooms since `token`, and the next token. Begin with 0.
+    """What has happened in all the user's rooms since `token`, and the next token.
 
-    None if the phone has been away for too long. It must then load its rooms anew, and begin with 0.
+    A phone begins with 0, and loads its rooms once it has a token. It gets None if it has been away for too long,
+    and must then begin again.
     """
     try:
         page = await store.read(f"user/{user}", "inbox", start=token)
@@ -82,7 +89,9 @@ async def sync(store: AsyncClient, user: str, token: int) -> tuple[list[dict[str
         return None
     if token and page.trimmed_before:
         return None
-    return [json.loads(it.value) for it in page.records], page.records[-1].position + 1 if page.records else token
+    # Never 0, since that would not be told of the next trim.
+    token = page.records[-1].position + 1 if page.records else token or page.trimmed_before or 1
+    return [json.loads(it.value) for it in page.records], token
 
 
 async def mark_read(store: AsyncClient, user: str, read: Message) -> None:
@@ -131,11 +140,33 @@ def delivery(message: Message, user: str) -> tuple[str, Batch]:
     return f"user/{user}", batch
 
 
+def text(name: bytes) -> str | None:
+    """None for a name that `join` cannot have made."""
+    try:
+        return name.decode()
+    except UnicodeDecodeError:
+        logging.warning("%r is left out, since it is not UTF-8", name)
+        return None
+
+
+async def members(store: AsyncClient, room: str) -> dict[str, int]:
+    """Each with the position after which it joined, or 0 if its key does not say."""
+    # A restore brings a room's messages back before its members, and removes this key last.
+    while await store.get(f"chat/{room}", "flotilla/restore"):
+        logging.warning("waiting until the restore of %r has been finished", room)
+        await asyncio.sleep(1)
+    return {
+        user: int(it.value) if re.fullmatch(rb"\d{1,20}", it.value) else 0
+        async for it in store.scan(f"chat/{room}", prefix="member/")
+        if (user := text(it.key.removeprefix(b"member/"))) is not None
+    }
+
+
 async def deliver(store: AsyncClient, room: str, queue: list[Message]) -> None:
     """Nobody gets a message before everybody has the last. Otherwise the guard would drop the one that was late."""
-    members = [it async for it in store.scan(f"chat/{room}", prefix="member/")]
+    joined_after = await members(store, room)
     for message in queue:
-        users = [it.key.decode().removeprefix("member/") for it in members if it.version < message.position]
+        users = [user for user, position in joined_after.items() if position < message.position]
         while users:
             outcomes = await store.write_many(delivery(message, user) for user in users)
             users = [user for user, outcome in zip(users, outcomes, strict=True) if must_repeat(user, outcome)]
@@ -146,15 +177,15 @@ def must_repeat(user: str, outcome: object) -> bool:
     if not isinstance(outcome, flotilla.Error) or isinstance(outcome, flotilla.GuardFailed):
         return False
     logging.warning("a delivery to %r failed: %s", user, outcome)
-    # A failed step would fail again, and one user's spoilt index must not stop the others'.
-    return outcome.step is None
+    # These would fail again for ever, and one spoilt index or impossible name must not stop the others'.
+    return outcome.step is None and outcome.reason != "INVALID"
 
 
 async def work_on(store: AsyncClient, member: AsyncMember, changes: list[Change]) -> None:
     queues = defaultdict[str, list[Message]](list)
     for change in changes:
-        room = change.partition.decode(errors="replace").removeprefix("chat/")
-        if change.kind == "record":
+        room = text(change.partition.removeprefix(b"chat/"))
+        if change.kind == "record" and room is not None:
             queues[room].append(Message.parse(room, change.version, change.time_ms, change.value))
         elif change.kind == "missed":
             logging.warning("messages of %r before %d went before they were delivered", room, change.version)

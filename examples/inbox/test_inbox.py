@@ -100,3 +100,37 @@ class InboxTest(unittest.IsolatedAsyncioTestCase):
         await inbox.mark_read(store, "late", queue[3])
         await store.trim("user/late", "inbox", 1 << 62)
         self.assertIsNone(await inbox.sync(store, "late", token))
+
+    async def test_a_phone_whose_inbox_was_empty_is_told_of_the_next_trim(self):
+        for _ in range(2):
+            events, token = await inbox.sync(self.store, "bob", 0)
+            self.assertEqual((events, await inbox.sync(self.store, "bob", token)), ([], ([], token)))
+            position = await self.store.append("user/bob", "inbox", "{}")
+            await self.store.trim("user/bob", "inbox", position + 1)
+            self.assertIsNone(await inbox.sync(self.store, "bob", token))
+
+    async def test_messages_reach_members_whose_keys_a_restore_brings_back_after_them(self):
+        store = self.store
+        await inbox.join(store, "lobby", "bob")
+        position = await inbox.post(store, "lobby", "bob", "hi")
+        key = await store.get("chat/lobby", "member/bob")
+        await store.write("chat/lobby", flotilla.Batch().delete(key.key).put("flotilla/restore", ""))
+        delivery = asyncio.create_task(inbox.deliver(store, "lobby", await inbox.messages(store, "lobby", 0, position)))
+        await asyncio.wait([delivery], timeout=0.3)
+        await store.write("chat/lobby", flotilla.Batch().put(key.key, key.value).delete("flotilla/restore"))
+        await delivery
+        self.assertEqual(await self.badges("bob"), {"lobby": (0, 0)})
+
+    async def test_impossible_names_and_records_stop_no_worker(self):
+        store, long = self.store, b"chat/" + b"x" * 1015
+        with self.assertRaises(ValueError):
+            await inbox.join(store, "x" * 1015, "bob")
+        for room in [long, b"chat/" + b"\xff" * 1000, b"chat/nested"]:
+            batch = flotilla.Batch().put("member/bob", "").put(b"member/\xff", "")
+            await store.write(room, batch.append("messages", "[" * 200_000))
+        self.start_worker()
+        await self.await_events("bob", 1)
+        since = time.monotonic()
+        while (await store.groups())[0].lag.total_seconds() > time.monotonic() - since:
+            self.assertLess(time.monotonic(), since + 60, "the group has stopped")
+            await asyncio.sleep(0.1)
