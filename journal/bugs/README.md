@@ -5,6 +5,9 @@
 [What these fixes cost](../runs/cost-of-the-fixes.md) is summed up apart. Those that are still open are the [known issues](../../docs/known-issues/README.md).
 
 - [One damaged disk lost an acknowledged write](one-damaged-disk-lost-a-write.md)
+- [Giving up damage brought deleted keys back](giving-up-damage-brought-keys-back.md)
+- [Giving up damage lost more than it listed](giving-up-damage-lost-more-than-it-listed.md)
+- [The edit of a lost record could never be erased](edit-of-a-lost-record-stayed.md)
 - [A busy watch silenced a follow on the same forwarded stream](a-busy-watch-silenced-a-follow.md)
 - [A change of rules took effect twice, or was called refused, or never got through](a-change-of-rules-ran-twice.md)
 - [A move left two of three voters in one rack](a-move-demoted-the-wrong-rack.md)

@@ -15,6 +15,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::blob::Blob;
 use crate::heap::{Extent, Heap};
+use crate::holes::ClosedHoles;
 use crate::{Access, BlockCache, Error, Result, Windows};
 
 /// The most that is read at once, unless a block is larger.
@@ -31,6 +32,7 @@ const SCANS_IN_CACHE: usize = 2;
 #[derive(Debug)]
 pub(crate) struct Storage {
     pub heap: Arc<Heap>,
+    pub closed: ClosedHoles,
     /// For each [`Cached`].
     caches: [Cache; 2],
     /// What the cache of metadata has of its own.
@@ -84,6 +86,7 @@ impl Storage {
         let caches = [new_cache(metadata_bytes, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
         Storage {
             heap,
+            closed: ClosedHoles::default(),
             caches,
             metadata_bytes,
             buffers: Arc::default(),

@@ -77,7 +77,7 @@ pub use engine::{
 pub use fetch::{Fetch, Fetched};
 pub use header::{CLOCK_JITTER, LEAST_SKIP};
 pub use keys::{Slot, SlotRange, is_partition_key};
-pub use losses::{Loss, Losses, ShardLosses};
+pub use losses::{Loss, LossStep, Losses, ShardLosses};
 pub use max_ages::MaxAgeHistory;
 pub use numbers::{Leap, STRIDE};
 pub use read::{Lookup, Read, ReadAhead};

@@ -1,7 +1,8 @@
 //! What it costs to give up the parts of an engine that cannot be read, where no other replica has them.
 //!
 //! ```text
-//! find the losses ─► each stopped shard takes its own ─► a checkpoint ─► the engine gives up its holes
+//! the engine closes off its holes ─► each shard stops, and a checkpoint has all its names ─► find the losses
+//!   ─► each shard takes its own ─► a checkpoint ─► the engine gives up its holes
 //! ```
 //!
 //! A hole may hide a newer value, a delete or an erasure, and nothing that those removed may come back. So
@@ -9,7 +10,7 @@
 //!
 //! | A hole among | Costs |
 //! |---|---|
-//! | Records | Only the records in it, since none is ever overwritten |
+//! | Records | Only the records in it, since none is ever overwritten. Their replacements are erased |
 //! | Items | All the keys of each partition that may have had one in it |
 //! | Marks, or their copies among the items | Each partition that may have had one in it, whole |
 //! | Request ids | The shard's memory of its ids, which it refuses from then on |
@@ -18,15 +19,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flotilla_engine::{Hole, Snapshot};
-use flotilla_types::{EpochStart, Token, TokenRange};
+use flotilla_types::codec::Malformed;
+use flotilla_types::{EpochStart, ShardTime, Token, TokenRange};
 
 use crate::header::{Header, LEAP};
 use crate::keys::{self, Key, Kind, Partition, Parts, Space};
-use crate::{Direction, EngineError, Shard, SlotRange, View};
+use crate::values::Erasure;
+use crate::{Direction, EngineError, Shard, SlotRange, View, pack};
 
 const OF_PARTITIONS: [Space; 3] = [Space::Marks, Space::Items, Space::Records];
 
@@ -43,8 +46,59 @@ pub struct ShardLosses {
     /// By name.
     pub partitions: BTreeMap<Bytes, Loss>,
     pub request_ids: bool,
+    /// The shard's counter in the checkpoint where these were found.
+    pub found_at: u64,
+    /// The keys of replacements whose records are lost, which no write could erase. With the dates of those records.
+    orphans: BTreeMap<Key, ShardTime>,
     /// The shard's counter once it has taken these.
     taken_at: OnceLock<u64>,
+}
+
+/// What is asked of a shard's only replica, again and again until it [is stored](LossStep::is_stored).
+#[derive(Clone, Debug)]
+pub enum LossStep {
+    /// Have a checkpoint take all that it has applied, since losses are named from the engine alone.
+    Save {
+        replica: SlotRange,
+        /// And apply nothing more.
+        stops: bool,
+        /// Its counter when it was first asked.
+        at: Arc<OnceLock<u64>>,
+    },
+    Take(Arc<ShardLosses>),
+}
+
+impl LossStep {
+    pub fn replica(&self) -> SlotRange {
+        match self {
+            LossStep::Save { replica, .. } => *replica,
+            LossStep::Take(losses) => losses.replica,
+        }
+    }
+
+    /// The shard's counter once it has made the step.
+    pub fn made_at(&self) -> Option<u64> {
+        match self {
+            LossStep::Save { at, .. } => at.get().copied(),
+            LossStep::Take(losses) => losses.taken_at.get().copied(),
+        }
+    }
+
+    /// Whether the shard has made it, and `view` has all that the shard had then.
+    pub fn is_stored(&self, view: &dyn View) -> Result<bool, EngineError> {
+        has_reached(self.replica(), self.made_at(), view)
+    }
+}
+
+fn has_reached(
+    replica: SlotRange,
+    counter: Option<u64>,
+    view: &dyn View,
+) -> Result<bool, EngineError> {
+    let Some((counter, stored)) = counter.zip(view.get(&replica.header())?) else {
+        return Ok(false);
+    };
+    Ok(Header::decode_stored(&stored)?.0.counter >= counter)
 }
 
 /// What one partition loses.
@@ -67,13 +121,13 @@ impl Losses {
     ) -> Result<Losses, EngineError> {
         let mut losses = Losses::default();
         for keys in damaged {
-            losses.add(snapshot.inspect(&keys.start..&keys.end, |_| Ok(()))?);
+            losses.add(snapshot.inspect(&keys.start..&keys.end, |_, _| Ok(()))?);
         }
         let mut replicas = Vec::new();
         view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, stored| {
             if keys::is_header(key) {
-                let tokens = Header::decode_stored(stored)?.0.tokens;
-                replicas.push(SlotRange { slot: keys::slot_of(key)?, tokens });
+                let Header { tokens, counter, .. } = Header::decode_stored(stored)?.0;
+                replicas.push((SlotRange { slot: keys::slot_of(key)?, tokens }, counter));
             }
             Ok(true)
         })?;
@@ -83,14 +137,18 @@ impl Losses {
             let space = Space::of(&hole.keys.start)
                 .filter(|it| *it == Space::Ids || OF_PARTITIONS.contains(it));
             let what = || {
-                format!("{}, among the node's own records, which cannot be given up", hole.detail)
+                format!("{}, among the node's own records, which cannot be given up", hole.place())
             };
             let space = space.ok_or_else(|| EngineError::Io(what()))?;
-            for &replica in replicas.iter().filter(|it| reaches(&hole, &it.keys(space))) {
+            for &(replica, found_at) in
+                replicas.iter().filter(|it| reaches(&hole, &it.0.keys(space)))
+            {
                 let shard = shards.entry(replica).or_insert_with(|| ShardLosses {
                     replica,
                     partitions: BTreeMap::new(),
                     request_ids: false,
+                    found_at,
+                    orphans: BTreeMap::new(),
                     taken_at: OnceLock::new(),
                 });
                 match space {
@@ -112,7 +170,7 @@ impl Losses {
 
     /// Where the damage is, in words.
     pub fn places(&self) -> BTreeSet<&str> {
-        self.holes.iter().map(|it| &it.detail[..]).collect()
+        self.holes.iter().map(Hole::place).collect()
     }
 }
 
@@ -137,10 +195,14 @@ impl ShardLosses {
         };
         let (within, mut holes) =
             (SlotRange { slot, tokens: TokenRange { first, last } }, Vec::new());
+        let mut orphans = BTreeMap::new();
         for seen_in in OF_PARTITIONS {
             let (range, mut last_seen) = (within.keys(seen_in), Key::new());
-            holes.extend(snapshot.inspect(&range.start..&range.end, |key| {
+            holes.extend(snapshot.inspect(&range.start..&range.end, |key, value| {
                 let Parts { partition, kind, name } = Parts::of(key)?;
+                if space == Space::Records {
+                    follow_replacements(&mut orphans, kind, key, value)?;
+                }
                 let has_log = space == Space::Records && matches!(kind, Kind::Pack | Kind::Log);
                 let log = has_log.then(|| Space::Records.twin(&partition.log(name)));
                 let group = log.unwrap_or_else(|| partition.prefix(space));
@@ -173,17 +235,38 @@ impl ShardLosses {
                 Ok(())
             })?);
         }
+        self.orphans.append(&mut orphans);
         Ok(holes)
     }
 
     /// Whether the shard has taken them, and `view` has what that changed.
     pub fn are_stored(&self, view: &dyn View) -> Result<bool, EngineError> {
-        let Some((&taken_at, stored)) = self.taken_at.get().zip(view.get(&self.replica.header())?)
-        else {
-            return Ok(false);
-        };
-        Ok(Header::decode_stored(&stored)?.0.counter >= taken_at)
+        has_reached(self.replica, self.taken_at.get().copied(), view)
     }
+}
+
+/// Given every mark and then every pack, oldest run first, it leaves the replacements whose records cannot be read.
+fn follow_replacements(
+    orphans: &mut BTreeMap<Key, ShardTime>,
+    kind: Kind,
+    key: &[u8],
+    value: Option<&[u8]>,
+) -> Result<(), Malformed> {
+    match (kind, value) {
+        (Kind::Erasure, _) => match value.map(Erasure::decode).transpose()? {
+            Some(Erasure { appended_at, replacement: Some(_) }) => {
+                _ = orphans.insert(key.into(), appended_at)
+            }
+            _ => _ = orphans.remove(key),
+        },
+        (Kind::Pack, Some(records)) if !orphans.is_empty() => {
+            for record in pack::records(keys::position_of(key)?, records) {
+                orphans.remove(&keys::erasure(keys::without_position(key), record?.position));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 impl Shard {
@@ -197,7 +280,13 @@ impl Shard {
         }
         // As after a snapshot, no cached row or list of changes can be brought up to date.
         let memory = self.change();
-        (memory.active.installed, memory.foreseen, self.fetched) = (true, None, None);
+        (memory.active.installed, memory.foreseen) = (true, None);
+        for (key, &appended_at) in &losses.orphans {
+            memory
+                .active
+                .put_sized(key, 0, |out| Erasure { appended_at, replacement: None }.encode(out));
+        }
+        self.fetched = None;
         // As after a recovery, feeds and backups begin again.
         self.header.start_epoch(LEAP, EpochStart::default());
         for (name, loss) in losses.partitions.iter().filter(|(_, it)| it.everything || it.keys) {

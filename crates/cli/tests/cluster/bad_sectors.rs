@@ -3,13 +3,13 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_types::{Condition, Guard, LogRange, Mutation, RequestId, Write};
 
 use crate::gateway::Gateway;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, PATIENCE, eventually, flotilla};
 use crate::io_errors::with_failing_disks;
 use crate::purge::{holders, secret};
 
@@ -189,6 +189,72 @@ async fn a_stream_whose_keys_are_given_up_keeps_its_records() {
         .await;
     let page = client.read(room(7), "web", LogRange::From(0), 0).await.unwrap();
     assert!(page.records.iter().map(|it| &it.value).eq(["hello"]), "{page:?}");
+}
+
+#[tokio::test]
+async fn a_partition_that_only_a_recent_write_can_name_is_listed() {
+    let (cluster, _) = with_failing_disks(1, CONFIG).await;
+    let (client, value) = (cluster.client().await, secret());
+    client.put(room(7), "old", value.clone()).await.unwrap();
+    cluster.run("purge --wait").await.text();
+    flip_at(find(&cluster, &value));
+    cluster.run("append lobby log hello").await.text();
+    cluster.run("purge --wait --timeout 3s").await;
+    let (named, code) = list(&cluster).await;
+    assert!(!named.contains(&room(7)), "{named:?}");
+
+    client.put(room(7), "new", "value").await.unwrap();
+    cluster.run(&format!("purge --give-up-damage {code}")).await.fails(1, "Nothing was given up");
+    assert!(give_up(&cluster).await.contains(&room(7)));
+}
+
+/// Returns the rooms that are listed, and the code, once the node has begun to drop them and its caller has left.
+async fn begin_to_give_up(cluster: &Cluster, values: &[[Bytes; 2]]) -> (Vec<String>, String) {
+    flip_at(find(cluster, &values[7][0]));
+    cluster.run("append lobby log hello").await.text();
+    cluster.run("purge --wait --timeout 3s").await;
+    let (named, code) = list(cluster).await;
+    let mut command =
+        flotilla(&format!("purge --give-up-damage {code} --addr {}", cluster.address()));
+    let mut command = command.spawn().unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while !cluster.log_text(0).contains("being given up") {
+        assert!(Instant::now() < deadline, "it has not begun");
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    command.kill().await.unwrap();
+    (named, code)
+}
+
+#[tokio::test]
+async fn giving_up_goes_on_when_its_caller_leaves() {
+    let (cluster, _) = with_failing_disks(1, CONFIG).await;
+    let values = fill(&cluster).await;
+    let (named, _) = begin_to_give_up(&cluster, &values).await;
+    assert!(cluster.run("purge --list-damage").await.text().contains("knows of no damage"));
+    cluster.run("purge --wait --timeout 60s").await.text();
+    assert_only_named_are_lost(&cluster, &values, &named).await;
+}
+
+#[tokio::test]
+async fn after_a_crash_while_giving_up_the_same_code_finishes_the_work() {
+    let (mut cluster, _) = with_failing_disks(1, CONFIG).await;
+    let values = fill(&cluster).await;
+    let (named, code) = begin_to_give_up(&cluster, &values).await;
+    cluster.kill([0]);
+    // On crowded cores the node may have finished first.
+    let is_cut_short = cluster.data_dir(0).join("giving-up").exists();
+    cluster.restart(0);
+    cluster.await_whole().await;
+    cluster.run("append lobby log again").await.text();
+    cluster.run("purge --wait --timeout 3s").await;
+    let again = cluster.run("purge --list-damage --json").await.json();
+    if !again["code"].is_null() {
+        assert!(!is_cut_short || again["code"] == code, "{again}");
+        give_up(&cluster).await;
+    }
+    assert!(!cluster.data_dir(0).join("giving-up").exists());
+    assert_only_named_are_lost(&cluster, &values, &named).await;
 }
 
 #[tokio::test]

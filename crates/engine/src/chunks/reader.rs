@@ -64,9 +64,19 @@ fn place_of(pages: &Range<u32>) -> Range<usize> {
     pages.start as usize * PAGE_BYTES..pages.end as usize * PAGE_BYTES
 }
 
+fn check_open(key: &[u8], sealed: Sealed, reader: &Reader) -> Result<()> {
+    let closed = &reader.storage.closed;
+    if closed.has_any() {
+        closed.check(sealed.pointer.volume, key..&successor(key))
+    } else {
+        Ok(())
+    }
+}
+
 impl ChunkReader {
     /// The value that was sealed under `key`. If it would block, it can be called again.
     pub fn value(&mut self, key: &[u8], sealed: Sealed, reader: &mut Reader) -> Result<Bytes> {
+        check_open(key, sealed, reader)?;
         let id = BlockId { blob: sealed.pointer.volume, offset: sealed.pointer.page };
         let value = match reader.blocks.and_then(|cache| cache.get(id)) {
             Some(value) => value,
@@ -82,13 +92,14 @@ impl ChunkReader {
 
     /// The chunk as it is stored, for a job that only moves it.
     pub fn chunk(&mut self, key: &[u8], sealed: Sealed, reader: &mut Reader) -> Result<Chunk> {
+        check_open(key, sealed, reader)?;
         Ok(Chunk { contents: self.contents(key, sealed, reader)?, value_bytes: 0 })
     }
 
     /// Fails if `cursor` is at a pointer whose chunk is damaged.
     pub fn check(&mut self, cursor: &Cursor, reader: &mut Reader) -> Result<()> {
         let sealed = cursor.run().sealed(cursor.value())?;
-        sealed.map_or(Ok(()), |it| self.contents(cursor.key(), it, reader).map(drop))
+        sealed.map_or(Ok(()), |it| self.chunk(cursor.key(), it, reader).map(drop))
     }
 
     fn contents(&mut self, key: &[u8], sealed: Sealed, reader: &mut Reader) -> Result<Bytes> {

@@ -63,7 +63,12 @@ impl Compaction {
         let bytes = |it: &Range<usize>| all[it.clone()].iter().map(|run| run.bytes).sum::<u64>();
         let least_bytes = stretches.clone().map(|it| bytes(&it)).min().unwrap_or(0);
         let chosen = stretches.find(|it| bytes(it) <= least_bytes + least_bytes / 2);
-        Compaction::of_all(shared, start, chosen.expect("one is the smallest"))
+        let chosen = chosen.expect("one is the smallest");
+        // A restart forgets holes. An older one that could then be read would show what a newer one had hidden.
+        let closed = &shared.context.storage.closed;
+        let has_hole = |run: &Arc<Run>| run.segments.iter().any(|it| closed.has_any_in(it.blob.id));
+        let holed = all[..chosen.start].iter().position(|run| closed.has_any() && has_hole(run));
+        Compaction::of_all(shared, start, holed.map_or(chosen, |first| first..first + len))
     }
 
     fn of_all(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {

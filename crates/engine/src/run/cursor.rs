@@ -206,6 +206,9 @@ impl Cursor {
         let Some((group, place)) = self.listed.zip(segment.catalogue(&self.index)) else {
             return Ok(None);
         };
+        if reader.storage.closed.has_any_in(segment.blob.id) {
+            return Ok(None);
+        }
         // It would have that group under a key that comes before the span.
         if segment.keys.start < *start && group(start).len() < start.len() {
             return Ok(None);
@@ -220,6 +223,12 @@ impl Cursor {
     }
 
     fn load_block(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
+        if reader.storage.closed.has_any() {
+            let segment = &self.run.segments[self.segment];
+            let keys = segment.keys_of(&self.index, block);
+            let own = intersection(borrowed(&keys), borrowed(&self.run.keys));
+            own.map_or(Ok(()), |own| reader.storage.closed.check(segment.blob.id, own))?;
+        }
         let offset = self.index.place_of(block..block + 1).start as u32;
         let id = BlockId { blob: self.run.segments[self.segment].blob.id, offset };
         let entries = match reader.blocks.and_then(|cache| cache.get(id)) {

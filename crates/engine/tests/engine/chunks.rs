@@ -177,7 +177,7 @@ fn a_bad_chunk_fails_only_its_own_key_stops_no_job_and_goes_when_it_is_given_up(
         assert_eq!((&damage.keys, damage.is_unreadable), (&Some(keys.clone()), is_unreadable));
         assert_eq!(rig.store.damage(), [*damage]);
 
-        let holes = rig.store.snapshot().inspect(EVERYTHING, |_| Ok(())).unwrap();
+        let holes = rig.store.snapshot().inspect(EVERYTHING, |_, _| Ok(())).unwrap();
         assert_eq!(Vec::from_iter(holes.iter().map(|it| &it.keys)), [&keys]);
         rig.store.give_up(holes);
         rig.idle(10);

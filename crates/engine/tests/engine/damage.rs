@@ -101,7 +101,7 @@ fn a_purge_removes_what_lies_far_from_a_block_that_cannot_be_read() {
 #[test]
 fn a_purge_removes_what_shares_a_segment_with_a_block_that_is_given_up() {
     let mut rig = purge_beside_a_bad_sector(b"new");
-    let holes = rig.store.snapshot().inspect(EVERYTHING, |_| Ok(())).unwrap();
+    let holes = rig.store.snapshot().inspect(EVERYTHING, |_, _| Ok(())).unwrap();
     let given_up = Vec::from_iter(holes.iter().map(|it| it.keys.clone()));
     rig.store.give_up(holes);
     rig.idle(10);
@@ -120,10 +120,28 @@ fn a_purge_removes_what_shares_a_segment_with_a_block_that_is_given_up() {
 }
 
 #[test]
+fn a_hole_that_is_closed_off_or_given_up_stays_one_though_its_sector_can_be_read_again() {
+    let (mut rig, victim) = (purge_beside_a_bad_sector(b"new"), key(PLAIN, 7));
+    let holes = rig.store.snapshot().inspect(EVERYTHING, |_, _| Ok(())).unwrap();
+    rig.disk.mend_sectors();
+    rig.store.close_off(&holes);
+    rig.idle(60);
+    damaged_keys(rig.store.snapshot().get(&victim, None));
+    rig.store.close_off(&[]);
+    assert_eq!(rig.store.snapshot().get(&victim, None).unwrap().unwrap(), MARKER);
+
+    rig.store.give_up(holes);
+    damaged_keys(rig.store.snapshot().get(&victim, None));
+    rig.idle(10);
+    assert_eq!(rig.store.snapshot().get(&victim, None), Ok(None));
+    assert!(rig.find(MARKER).is_empty());
+}
+
+#[test]
 fn a_block_that_shares_its_segment_with_garbage_is_kept_until_it_is_given_up() {
     let rig = purge_beside_a_bad_sector(b"new");
     rig.disk.mend_sectors();
-    assert_eq!(rig.store.snapshot().inspect(EVERYTHING, |_| Ok(())), Ok(Vec::new()));
+    assert_eq!(rig.store.snapshot().inspect(EVERYTHING, |_, _| Ok(())), Ok(Vec::new()));
     assert_eq!(rig.store.snapshot().get(&key(PLAIN, 7), None).unwrap().unwrap(), MARKER);
 }
 

@@ -13,7 +13,7 @@ pub mod throttle;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flotilla_shard::ShardLosses;
+use flotilla_shard::LossStep;
 use flotilla_types::{BatchNo, Error, Limit, Moment, NodeId, ShardId};
 
 use self::mail::Mail;
@@ -100,9 +100,9 @@ impl Worker {
         self.number
     }
 
-    /// Has a shard's only replica take these losses in the next turn, if it can. Repeat it until they are stored.
-    pub fn give_up(&mut self, shard: ShardId, losses: Arc<ShardLosses>) {
-        self.replicas.push(shard, Event::GiveUp(losses));
+    /// Has a shard's only replica make this step in the next turn, if it can. Repeat it until that is stored.
+    pub fn give_up(&mut self, shard: ShardId, step: LossStep) {
+        self.replicas.push(shard, Event::GiveUp(step));
     }
 
     /// Does this worker's part of a `turn` that was begun with it. It adds news, replies and lookups to `out`.

@@ -197,11 +197,18 @@ impl LocalNode for Local {
         &self,
         request: v1::GiveUpDamageRequest,
     ) -> Result<v1::GiveUpDamageReply, Status> {
-        let starting = || Status::unavailable("the node is still starting");
-        let _turn = self.1.purges.giving_up.lock().await;
-        let replicas = self.shard_reports(self.held_shards().await.ok_or_else(starting)?).await;
-        let engine = self.1.engine.get().ok_or_else(starting)?;
-        crate::give_up::run(&self.0, engine, &replicas.ok_or_else(starting)?, request).await
+        let this = self.clone();
+        // A caller that leaves must not leave the work half done.
+        let work = tokio::spawn(async move {
+            let starting = || Status::unavailable("the node is still starting");
+            let _turn = this.1.purges.giving_up.lock().await;
+            let shards = this.held_shards().await.ok_or_else(starting)?;
+            let replicas = this.shard_reports(shards).await.ok_or_else(starting)?;
+            let engine = this.1.engine.get().ok_or_else(starting)?.clone();
+            let (host, disk) = (this.0.clone(), this.1.disk.clone());
+            crate::give_up::GiveUp { host, engine, disk, replicas }.run(request).await
+        });
+        work.await.map_err(|it| Status::internal(it.to_string()))?
     }
 
     async fn shard_bytes(&self) -> Option<Vec<(ShardId, u64)>> {

@@ -67,6 +67,9 @@ pub trait Engine: Send + Sync {
         Ok(Losses::default())
     }
 
+    /// Makes every read of what `losses` stand for fail, even if it could succeed. It undoes any earlier call.
+    fn close_off(&self, _losses: &Losses) {}
+
     /// Takes what could not be read for empty, and purges. Each shard's losses must [be stored](crate::ShardLosses::are_stored).
     fn give_up(&self, _losses: Losses) {}
 

@@ -125,9 +125,13 @@ fn whichever_chunk_or_block_of_pointers_is_given_up_only_what_is_named_is_lost()
 fn give_up_each_block((sound, writes): (Store, Vec<Write>)) {
     let (truth, mut kinds, mut narrow) = (contents(&sound), BTreeSet::new(), 0);
     for (case, (path, bit)) in sound.bits().into_iter().enumerate() {
+        let (is_flaky, has_warm_caches) = (case % 3 == 0, case % 5 < 2);
         for (is_unreadable, is_purged_first) in [(true, case % 2 == 0), (false, case % 2 == 1)] {
             let case = format!("bit {bit} of {path}, {is_unreadable}, {is_purged_first}");
             let mut store = sound.copy(32);
+            if has_warm_caches {
+                contents(&store);
+            }
             match is_unreadable {
                 true => store.disk.spoil_sector(&path, bit / 8),
                 false => store.disk.flip_bit(&path, bit),
@@ -142,6 +146,10 @@ fn give_up_each_block((sound, writes): (Store, Vec<Write>)) {
             while store.digest().is_err() {
                 assert!(named.len() < 3, "{case}: it stays damaged");
                 let mut losses = store.replica.engine.find_losses().unwrap();
+                store.replica.engine.close_off(&losses);
+                if is_flaky {
+                    store.disk.mend_sectors();
+                }
                 assert!(store.replica.shard.take_losses(&losses.shards[0]), "{case}");
                 assert!(!losses.shards[0].are_stored(&*store.replica.view).unwrap());
                 store.replica.checkpoint();
@@ -193,4 +201,34 @@ fn give_up_each_block((sound, writes): (Store, Vec<Write>)) {
         }
     }
     assert!(kinds.len() >= 4 && narrow > 100, "{kinds:?}, and {narrow} cases lost little");
+}
+
+#[test]
+fn the_replacement_of_a_record_that_is_given_up_leaves_the_files_and_every_other_stays() {
+    const ORIGINAL: &[u8] = b"the record whose block goes bad";
+    let mut store = Store::open(SimDisk::new(0), 32);
+    let replica = &mut store.replica;
+    let lost = replica.write(Mutation::Append { log: LOG, record: ORIGINAL.into() });
+    replica.checkpoint();
+    let kept = replica.write(append(20));
+    replica.checkpoint();
+    for (position, record) in [(lost, REMOVED), (kept, b"edited")] {
+        replica.write(Mutation::Replace { log: LOG, position, record: record.into() });
+    }
+    replica.checkpoint();
+    let (path, at) = store.find(ORIGINAL).unwrap();
+    store.disk.flip_bit(&path, at);
+    store.digest().unwrap_err();
+
+    let losses = store.replica.engine.find_losses().unwrap();
+    assert!(store.replica.shard.take_losses(&losses.shards[0]));
+    store.replica.checkpoint();
+    store.replica.engine.give_up(losses);
+    store.run_jobs();
+    assert_eq!(store.find(REMOVED), None);
+    let query = Query::Read { partition: ROOM, log: LOG, range: LogRange::From(0), limit: 0 };
+    let Ok(Answer::Log(page)) = finish(store.replica.shard.read(query, &store.replica.view)) else {
+        panic!("the log cannot be read")
+    };
+    assert!(page.records.iter().map(|it| &it.value).eq(["edited"]), "{page:?}");
 }

@@ -3,7 +3,7 @@
 //! That changes its state outside the log. So it stops first, and [runs again](super::reread) only once a
 //! checkpoint has the change. A crash before then leaves it as it was.
 
-use flotilla_shard::ShardLosses;
+use flotilla_shard::LossStep;
 
 use crate::StopReason;
 use crate::replica::Replica;
@@ -17,18 +17,29 @@ impl Replica {
         self.consensus.entries().applied() < self.inherited_through
     }
 
-    /// It may do no more than stop, so the caller repeats this until the losses [are stored](ShardLosses::are_stored).
-    pub(in crate::replica) fn give_up(
-        &mut self,
-        losses: &ShardLosses,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
+    /// It may do only part of the step, so the caller repeats this until that [is stored](LossStep::is_stored).
+    pub(in crate::replica) fn give_up(&mut self, step: &LossStep, env: &Env, out: &mut Outbox) {
         let is_alone = self.others().next().is_none() && self.log_only().is_none();
-        if !is_alone || self.has_yet_to_replay() || losses.replica != self.state.slot_range() {
+        let stops = !matches!(step, LossStep::Save { stops: false, .. });
+        if !is_alone
+            || stops && self.has_yet_to_replay()
+            || step.replica() != self.state.slot_range()
+        {
             return;
         }
-        self.stop(StopReason::Damaged, env, out);
+        if stops {
+            self.stop(StopReason::Damaged, env, out);
+        }
+        let losses = match step {
+            LossStep::Take(losses) => losses,
+            LossStep::Save { at, .. } => {
+                at.get_or_init(|| self.state.counter());
+                if !self.state.is_stored() {
+                    (out.to_save.has_replayed, out.to_save.awaits_checkpoint) = (true, true);
+                }
+                return;
+            }
+        };
         // A fetch would bring values from before.
         let stopped =
             self.stopped.as_mut().filter(|it| it.reason == StopReason::Damaged && !self.fetching);

@@ -5,6 +5,7 @@
 //! identity, stamp         its incarnation and how far its log is synced, in the witness's custody
 //! stamp-places            where its other stamps are
 //! torn-log                there while a log that ended in part of a write is unconfirmed
+//! giving-up               the list of losses that an operator has accepted, until the damage is gone
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine

@@ -179,6 +179,10 @@ impl Engine for RunsEngine {
         Losses::find(&view.0, &view, self.store.damage().into_iter().filter_map(|it| it.keys))
     }
 
+    fn close_off(&self, losses: &Losses) {
+        self.store.close_off(&losses.holes);
+    }
+
     fn give_up(&self, losses: Losses) {
         self.store.give_up(losses.holes);
         self.threads.iter().for_each(Threads::wake);
