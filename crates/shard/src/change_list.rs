@@ -197,7 +197,7 @@ impl Shard {
         const FEW: u32 = 100;
         let partition = self.served(partition)?;
         // Only a read of the log can tell whether that passes over anything.
-        if self.header.is_between_spans(after.saturating_add(1)) {
+        if self.header.is_in_a_gap(after.saturating_add(1)) {
             return Ok(None);
         }
         self.header.check_cursor(after.saturating_add(1), self.header.counter + 1)?;
@@ -241,6 +241,8 @@ impl Shard {
     ) -> Result<Lacks, Error> {
         let (partition, counter) = (self.served(partition)?, self.header.counter);
         let is_recent = |&it: &u64| self.header.came_from(it) && counter - it < LONGEST_QUIET;
+        // The watch may have had events beyond its cursor, from writes that a return to copies has undone.
+        let after = after.filter(|_| !self.header.owes_a_skip());
         // Expiry writes nothing.
         let after = after.filter(|it| is_recent(it) && !self.header.may_have_had_ttl(name, *it));
         let Some(after) = after else { return Ok(Lacks::State) };

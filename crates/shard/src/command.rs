@@ -14,9 +14,11 @@
 //!                          16 position │ time │ 0 (data), 1 (erased), 2 (erasure) or 3 │ target or 0
 //! 7 write   the same bytes, in format 6: see `Batch::is_of_format_6`
 //! 8 write   the same bytes, from format 7 on: see `Batch::is_of_format_7`
+//! 16 write  the same bytes, from format 8 on: see `Batch::is_of_format_8`
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
 //! 14 leap   term │ settled │ skips, 0 or 1 │ random │ count │ (term │ index)*     from format 7 on; its stamp is blank
+//! 17 leap   the same bytes, from format 8 on. The shard then keeps the gap of every skip and every loss
 //! 13 skip   count of versions to skip     format 6. It starts a span too, but undoes nothing
 //! 9         the same, but the span is not noted as a skip's. No longer written
 //! 3 ages    the list of rules for maximum ages
@@ -78,6 +80,8 @@ const CONFIRM_DATE: u8 = 12;
 const SKIP: u8 = 13;
 const LEAP_NUMBERS: u8 = 14;
 const REVIEW_UNTIL: u8 = 15;
+const WRITE_OF_FORMAT_8: u8 = 16;
+const LEAP_OF_FORMAT_8: u8 = 17;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -164,10 +168,13 @@ impl Command {
     pub fn in_format(mut self, format: impl FnOnce() -> FormatVersion) -> Command {
         if is_write(self.bytes[0]) {
             match format() {
-                FormatVersion(7..) => self.bytes[0] = SEALED + WRITE_OF_FORMAT_7,
+                FormatVersion(8..) => self.bytes[0] = SEALED + WRITE_OF_FORMAT_8,
+                FormatVersion::V7 => self.bytes[0] = SEALED + WRITE_OF_FORMAT_7,
                 FormatVersion::V6 => self.bytes[0] = SEALED + WRITE_OF_FORMAT_6,
                 _ => {}
             }
+        } else if Command::is_leap(&self.bytes) && format() >= FormatVersion::V8 {
+            self.bytes[0] = SEALED + LEAP_OF_FORMAT_8;
         }
         self
     }
@@ -236,13 +243,14 @@ impl Command {
 
     #[inline]
     pub fn is_leap(stamped: &[u8]) -> bool {
-        stamped.first() == Some(&(SEALED + LEAP_NUMBERS))
+        let kind = stamped.first().map(|it| it.wrapping_sub(SEALED));
+        matches!(kind, Some(LEAP_NUMBERS | LEAP_OF_FORMAT_8))
     }
 
     /// For checkers.
     pub fn leap_in(stamped: &[u8]) -> Option<Leap> {
         match Command::is_leap(stamped).then(|| decode(stamped, &IdExpiry::default()))? {
-            Ok((_, Body::Leap(leap))) => Some(*leap),
+            Ok((_, Body::Leap(leap, _))) => Some(*leap),
             _ => None,
         }
     }
@@ -251,7 +259,8 @@ impl Command {
     #[inline]
     pub fn follows_any_skip(stamped: &[u8]) -> bool {
         stamped.first().is_some_and(|&first| {
-            is_write(first) || matches!(first.wrapping_sub(SEALED), SKIP | LEAP_NUMBERS)
+            is_write(first)
+                || matches!(first.wrapping_sub(SEALED), SKIP | LEAP_NUMBERS | LEAP_OF_FORMAT_8)
         })
     }
 
@@ -469,7 +478,10 @@ impl Command {
 
 #[inline]
 fn is_write(first_byte: u8) -> bool {
-    matches!(first_byte.wrapping_sub(SEALED), WRITE | WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7)
+    matches!(
+        first_byte.wrapping_sub(SEALED),
+        WRITE | WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7 | WRITE_OF_FORMAT_8
+    )
 }
 
 fn further_numbers(operations: usize) -> u16 {

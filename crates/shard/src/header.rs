@@ -6,14 +6,14 @@
 //! and its dated streams (32) follow those, whether that end is in doubt (64), and whether the spans have skips (128).
 //! From 4 on they are of format 6. A header with parts of format 7 has bit 2 set, and in place of the spans a 0 and
 //! a second byte of that kind. It says whether spans (1), [numbers](crate::numbers) (2), the last restored position (4)
-//! and [the names of keys with TTLs](crate::ttl_names) (8) follow.
+//! and [the names of keys with TTLs](crate::ttl_names) (8) follow, and whether the numbers are of format 8 (16).
 //! In the engine, the number of the freeze follows. So does the count of a backup's chunks that the replica
 //! holds, if a restore is under way and has taken another number.
 
 use std::time::Duration;
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Epoch, EpochStart, Error, ShardTime, TokenRange, WallTime};
+use flotilla_types::{Epoch, EpochStart, Error, FormatVersion, ShardTime, TokenRange, WallTime};
 
 use crate::lifetimes::{Lifetimes, OwnLifetimes, Writes};
 use crate::numbers::{Leap, Numbering, Numbers};
@@ -114,15 +114,21 @@ impl Header {
         self.numbers().cloned().unwrap_or_else(first)
     }
 
-    pub fn leap(&mut self, leap: &Leap) {
+    pub fn leap(&mut self, leap: &Leap, format: FormatVersion) {
         let mut numbers = self.to_numbers();
+        numbers.are_of_format_8 |= format >= FormatVersion::V8;
         numbers.leap(leap, self.counter);
         self.numbering = Some(Numbering::New(numbers).into());
     }
 
     /// Call before any number is handed out.
     pub fn pass_owed_numbers(&mut self) {
+        let time = self.time;
         if let Some((numbers, counter)) = self.numbers_mut() {
+            // A leader's first write may count no time. Format 7 then noted none, and so took any for its own.
+            if numbers.are_of_format_8 {
+                numbers.pass_skip_at(time, counter);
+            }
             numbers.pass_owed(counter);
         }
     }
@@ -263,6 +269,8 @@ impl Header {
     }
 
     /// Refuses a cursor or a trim that could pass over records which its sender has not seen.
+    ///
+    /// Its reader must begin again. The lost history may have trimmed, erased, replaced or restored any earlier record.
     #[inline]
     pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {
         let Some(numbering) = self.numbering.as_deref() else { return Ok(()) };
@@ -274,7 +282,37 @@ impl Header {
         if is_ours || self.means_the_end(cursor) {
             return Ok(());
         }
-        Err(Error::ForeignPosition { resume_from: numbering.resume_from(cursor, self.counter) })
+        Err(Error::from_another_history())
+    }
+
+    /// See [`Numbers::resume_from_of_format_7`].
+    pub fn resume_from_of_format_7(&self, cursor: u64) -> u64 {
+        self.numbers().map_or(0, |it| it.resume_from_of_format_7(cursor, self.counter))
+    }
+
+    /// Whether `cursor` lies in a gap that only another history can have filled. Its reader holds writes that were lost.
+    #[inline]
+    pub fn was_lost(&self, cursor: u64) -> bool {
+        self.numbers().is_some_and(|it| it.have_lost(cursor))
+    }
+
+    /// Whether this shard has certainly or probably never given `cursor`, though it is not beyond the counter.
+    #[inline]
+    pub fn is_in_a_gap(&self, cursor: u64) -> bool {
+        self.was_lost(cursor) || self.is_between_spans(cursor)
+    }
+
+    /// All that it takes to judge the cursors above `floor`.
+    pub fn for_cursors_above(&self, floor: u64) -> Header {
+        let mut header = Header {
+            counter: self.counter,
+            numbering: self.numbering.clone(),
+            ..Header::new(TokenRange::ALL)
+        };
+        if let Some((numbers, counter)) = header.numbers_mut() {
+            numbers.raise_floor(floor.min(*counter));
+        }
+        header
     }
 
     /// Gets ready for that.
@@ -300,7 +338,16 @@ impl Header {
 
     /// Whether it may lie between spans once the next write has passed over what is owed.
     pub fn may_be_skipped(&self, cursor: u64) -> bool {
-        cursor > self.counter + 1 && self.numbers().is_some_and(Numbers::owe_a_skip)
+        cursor > self.counter + 1 && self.numbers().is_some_and(Numbers::owe_a_gap)
+    }
+
+    /// The disks may then have gone back to copies, which the counter does not show yet.
+    pub fn owes_a_skip(&self) -> bool {
+        self.numbers().is_some_and(Numbers::owe_a_skip)
+    }
+
+    pub fn is_of_format_8(&self) -> bool {
+        self.numbers().is_some_and(|it| it.are_of_format_8)
     }
 
     /// Format 4 began an epoch at its base, and its first write then skipped 8,000 versions for each second
@@ -526,7 +573,8 @@ impl Header {
         }
         let more = u8::from(self.numbers().is_some()) << 1
             | u8::from(is_restored) << 2
-            | u8::from(self.ttl_names().is_some()) << 3;
+            | u8::from(self.ttl_names().is_some()) << 3
+            | u8::from(self.is_of_format_8()) << 4;
         if more != 0 {
             out.extend([0, u8::from(self.spans().is_some()) | more]);
         }
@@ -582,7 +630,10 @@ impl Header {
         let (counter, has_skips) = (header.counter, parts & 128 != 0);
         let spans = (more & 1 != 0).then(|| Spans::decode(decoder, counter, has_skips));
         header.numbering = match (spans.transpose()?, more & 2 != 0) {
-            (spans, true) => Some(Numbering::New(Numbers::decode(decoder, counter, spans)?).into()),
+            (spans, true) => {
+                let numbers = Numbers::decode(decoder, counter, spans, more & 16 != 0)?;
+                Some(Numbering::New(numbers).into())
+            }
             (spans, false) => spans.map(|it| Numbering::Old(it).into()),
         };
         if more & 4 != 0 {

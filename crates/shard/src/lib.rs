@@ -91,4 +91,5 @@ pub use snapshot::{
     Contents, ContentsReader, CopiedKey, CopiedLog, Merge, Merged, Piece, Removals, SnapshotReader,
     WrittenPiece, write_pieces,
 };
+pub use stream_terms::{Lifetime, Terms};
 pub use tail::TailSegment;

@@ -11,7 +11,8 @@
 //! may expire skips sooner, before its time goes on.
 //!
 //! What is passed over is a *gap*. A cursor in one was given by another history, and may pass over records that its
-//! reader has never seen, so a shard that has ever skipped or been recovered refuses it.
+//! reader has never seen, so a shard that has ever skipped or been recovered refuses it. From format 8 on it forgets only
+//! the gaps of leaps.
 //!
 //! ```text
 //! numbers   term │ owed │ settled │ skips, 0 or 1 │ epoch │ floor │ whole from │ last old number │
@@ -30,13 +31,13 @@ use crate::spans::Spans;
 pub const STRIDE: u64 = 1 << 17;
 /// A group is founded in term 1, so no leader comes before this term's.
 const FIRST_LED_TERM: u64 = 2;
-/// Of each cause. Beyond this the oldest is forgotten, and a cursor that falls in it is taken.
+/// Of leaps, and in format 7 of each other cause too. Beyond this the oldest is forgotten, and a cursor in it is taken.
 const MOST_GAPS: usize = 64;
 /// A leap's gap matters less once the write after it is known to be committed: it can then hold only the tail of a
 /// copy that was recovered beside this history. Every busy shard has these, so fewer are kept.
 const MOST_SETTLED_LEAPS: usize = 16;
 const MOST_TERM_LEAPS: usize = 16;
-/// A cursor this close to the start of a gap is taken to be of the history that went on from there.
+/// Format 7 took a cursor this close to the start of a gap to be of the history that went on from there.
 const NEAR: u64 = 1 << 20;
 /// A client can take a shard no further past its own epoch.
 const EPOCHS_IN_REACH: u16 = 8;
@@ -88,6 +89,8 @@ struct Owed {
 pub(crate) struct Numbers {
     /// Of the last [`Leap`].
     pub term: u64,
+    /// Since its first [`Leap`] of that format. It keeps every gap of a skip or a loss, and notes each skip's time.
+    pub are_of_format_8: bool,
     owed: Owed,
     /// That of the last recovery or restore. Enough skips take the counter into later ones.
     pub epoch: Epoch,
@@ -109,6 +112,7 @@ impl Numbers {
         let epoch = Epoch::of(counter);
         Numbers {
             term: 0,
+            are_of_format_8: false,
             owed: Owed::default(),
             epoch,
             floor: if is_unused { counter } else { old_spans.as_ref().map_or(0, Spans::floor) },
@@ -157,11 +161,13 @@ impl Numbers {
 
     /// The writes after them were not known to be committed, so another history may have had others there.
     fn doubt_gaps_after(&mut self, settled: u64, cause: Cause) {
-        for gap in self.gaps.iter_mut().filter(|gap| gap.end > settled) {
+        for gap in self.gaps.iter_mut().rev().take_while(|gap| gap.end > settled) {
             (gap.cause, gap.settled) = (gap.cause.max(cause), gap.settled.min(settled));
         }
-        for cause in [Cause::Leap, Cause::Skip, Cause::Loss] {
-            self.keep_latest(MOST_GAPS, |gap| gap.cause == cause);
+        self.keep_latest(MOST_GAPS, |gap| gap.cause == Cause::Leap);
+        if !self.are_of_format_8 {
+            self.keep_latest(MOST_GAPS, |gap| gap.cause == Cause::Skip);
+            self.keep_latest(MOST_GAPS, |gap| gap.cause == Cause::Loss);
         }
     }
 
@@ -223,6 +229,7 @@ impl Numbers {
 
     /// Those of a backup become those of the shard that it fills, which is at `end` and was `blank`.
     pub fn restore_into(&mut self, blank: Numbers, mut counter: u64, end: u64) {
+        self.are_of_format_8 |= blank.are_of_format_8;
         self.go_to(end, Cause::Loss, &mut counter);
         (self.term, self.epoch, self.term_leaps) = (blank.term, blank.epoch, blank.term_leaps);
         self.owed = Owed { settled: counter, ..blank.owed };
@@ -258,6 +265,33 @@ impl Numbers {
         self.owed.skips
     }
 
+    pub fn owe_a_gap(&self) -> bool {
+        self.owed.count > 0
+    }
+
+    /// Whether `cursor` follows a number in a gap, which another history may have given out.
+    #[inline]
+    pub fn have_lost(&self, cursor: u64) -> bool {
+        self.gap_at(cursor.saturating_sub(1)).is_some() && self.have_rivals()
+    }
+
+    /// Whether it left `number` by a skip whose time it did not note.
+    pub fn left_undated(&self, number: u64) -> bool {
+        let gap = self.gap_at(number + 1).filter(|gap| gap.last == number);
+        gap.is_some_and(|gap| gap.cause > Cause::Leap && gap.time == ShardTime::NEVER)
+    }
+
+    /// Forgets all below it, for whoever judges only later cursors.
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
+        self.gaps.retain(|gap| gap.end > floor);
+    }
+
+    /// Whether a build of format 7 can decode them.
+    pub fn fit_format_7(&self) -> bool {
+        self.gaps.len() <= 3 * MOST_GAPS
+    }
+
     /// The gap that hides `number`, at which the counter has therefore never stood.
     fn gap_at(&self, number: u64) -> Option<&Gap> {
         let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= number))?;
@@ -275,9 +309,9 @@ impl Numbers {
         }
     }
 
-    /// Where the reader of a refused `cursor` must read again. One that is not [near](NEAR) a place where histories
-    /// part may be of any history at all, and then no later place than the start is safe.
-    pub fn resume_from(&self, cursor: u64, counter: u64) -> u64 {
+    /// What the outcome of a refused trim of that format holds. It is too late if the lost history had removed or
+    /// changed an earlier record, so no reader is given it.
+    pub fn resume_from_of_format_7(&self, cursor: u64, counter: u64) -> u64 {
         let seen = cursor.saturating_sub(1);
         let parting = match self.gap_at(seen) {
             Some(gap) => (gap.cause > Cause::Leap).then_some((gap.last, gap.settled)),
@@ -321,6 +355,7 @@ impl Numbers {
         input: &mut Decoder,
         counter: u64,
         old_spans: Option<Spans>,
+        are_of_format_8: bool,
     ) -> Result<Numbers, Malformed> {
         const UNSOUND: Malformed = Malformed("a shard's numbers are out of order");
         let at_most = |input: &mut Decoder, most: u64| {
@@ -328,6 +363,7 @@ impl Numbers {
         };
         let mut numbers = Numbers {
             term: input.varint()?,
+            are_of_format_8,
             owed: Owed {
                 count: at_most(input, LONGEST_JUMP)?,
                 settled: at_most(input, counter)?,
@@ -342,7 +378,7 @@ impl Numbers {
             term_leaps: Vec::new(),
         };
         let mut end = numbers.last_old;
-        for _ in 0..at_most(input, 3 * MOST_GAPS as u64)? {
+        for _ in 0..at_most(input, if are_of_format_8 { u64::MAX } else { 3 * MOST_GAPS as u64 })? {
             let cause = [Cause::Leap, Cause::Skip, Cause::Loss][at_most(input, 2)? as usize];
             let last = end + at_most(input, counter - end)?;
             end = last + at_most(input, counter - last)?;
@@ -373,14 +409,6 @@ impl Numbering {
         match self {
             Numbering::Old(spans) => spans.have_a_gap_at(cursor),
             Numbering::New(numbers) => numbers.have_a_gap_at(cursor),
-        }
-    }
-
-    /// See [`Numbers::resume_from`].
-    pub fn resume_from(&self, cursor: u64, counter: u64) -> u64 {
-        match self {
-            Numbering::Old(_) => 0,
-            Numbering::New(numbers) => numbers.resume_from(cursor, counter),
         }
     }
 }

@@ -4,6 +4,8 @@
 //! shard had refused. So a restore brings the old shard's counter and gaps. They follow the state of the log that
 //! [stands for](RESTORE_KEY) the whole room, and go with it when the room is dropped.
 //!
+//! Each but the first gave cursors for this room only once the room had been restored into it, which is its floor.
+//!
 //! ```text
 //! past shards   header*        oldest first, each with nothing but its counter and its numbering
 //! ```
@@ -14,11 +16,12 @@ use flotilla_types::{RESTORE_KEY, TokenRange};
 
 use crate::header::Header;
 use crate::keys::{Key, Partition, Space};
+use crate::numbers::Numbers;
 use crate::values::LogState;
 use crate::{EngineError, View};
 
-/// Beyond this the oldest loses its gaps, so that a cursor in one is taken.
-const MOST: usize = 16;
+/// Format 7 read no more.
+const MOST_IN_FORMAT_7: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PastShards(Vec<Header>);
@@ -40,9 +43,7 @@ impl PastShards {
     pub fn after_state(stored: &[u8]) -> Result<PastShards, Malformed> {
         let (mut input, mut headers) = (Decoder(stored), Vec::new());
         LogState::decode_from(&mut input)?;
-        while headers.len() < MOST
-            && let Ok(header) = Header::decode(&mut input)
-        {
+        while let Ok(header) = Header::decode(&mut input) {
             headers.push(header);
         }
         Ok(PastShards(headers))
@@ -52,11 +53,16 @@ impl PastShards {
         self.0.is_empty()
     }
 
-    /// Whether any of them may have given `cursor`. With none, as when a client has dropped that log, any is taken.
+    /// Whether any of them may have given `cursor` for this room.
     pub fn gave(&self, cursor: u64) -> bool {
-        let has = |it: &Header| cursor <= it.counter + 1 && !it.is_between_spans(cursor);
-        let Some((first, later)) = self.0.split_first() else { return true };
-        has(first) || later.iter().any(|it| cursor > it.floor() && has(it))
+        any_gave(&self.0, cursor, Header::is_in_a_gap)
+    }
+
+    /// As a trim of that format judges it.
+    pub fn gave_in_format_7(&self, cursor: u64) -> bool {
+        let is_read = |it: &&Header| it.numbers().is_none_or(Numbers::fit_format_7);
+        let count = self.0.iter().take(MOST_IN_FORMAT_7).take_while(is_read).count();
+        any_gave(&self.0[..count], cursor, Header::is_between_spans)
     }
 
     /// Adds one that gave every cursor up to `counter`.
@@ -64,17 +70,9 @@ impl PastShards {
         self.0.push(Header { counter, ..Header::new(TokenRange::ALL) });
     }
 
-    pub fn push(&mut self, &Header { counter, ref numbering, .. }: &Header) {
-        if self.0.len() == MOST {
-            let oldest = self.0.remove(0);
-            (self.0[0].counter, self.0[0].numbering) =
-                (self.0[0].counter.max(oldest.counter), None);
-        }
-        self.0.push(Header {
-            counter,
-            numbering: numbering.clone(),
-            ..Header::new(TokenRange::ALL)
-        });
+    /// Adds the shard that has had the room since the version `restored_at`, or 0 if always.
+    pub fn push(&mut self, header: &Header, restored_at: u64) {
+        self.0.push(header.for_cursors_above(restored_at));
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -82,4 +80,11 @@ impl PastShards {
         self.0.iter().for_each(|header| header.encode(&mut bytes));
         bytes.into()
     }
+}
+
+/// With none, as when a client of an earlier release has dropped their log, any cursor is taken.
+fn any_gave(headers: &[Header], cursor: u64, is_foreign: fn(&Header, u64) -> bool) -> bool {
+    let has = |it: &Header| cursor <= it.counter + 1 && !is_foreign(it, cursor);
+    let Some((first, later)) = headers.split_first() else { return true };
+    has(first) || later.iter().any(|it| cursor > it.floor() && has(it))
 }

@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Epoch, Error, FormatVersion, MaxAgeRules, WallTime, limits};
+use flotilla_types::{
+    Effect, Effects, Epoch, Error, FormatVersion, MaxAgeRules, ShardTime, WallTime, limits,
+};
 
 use crate::Shard;
 use crate::header::{Header, LEAP, LONGEST_JUMP};
@@ -314,13 +316,28 @@ pub struct ChunkHead {
     /// The last version or position that it had handed out.
     pub counter: u64,
     pub max_ages: Arc<MaxAgeRules>,
+    header: Box<Header>,
 }
 
 impl ChunkHead {
     pub fn of(chunk: &[u8]) -> Result<ChunkHead, Malformed> {
         let Chunk { header, max_ages, .. } = open_chunk(chunk)?;
         let max_ages = max_ages.ok_or(OUT_OF_ORDER)?.list;
-        Ok(ChunkHead { counter: header.counter, max_ages })
+        Ok(ChunkHead { counter: header.counter, max_ages, header: header.into() })
+    }
+
+    /// That by which its records had expired.
+    pub fn time(&self) -> ShardTime {
+        self.header.time
+    }
+
+    /// Whether all that had expired in an earlier snapshot has expired in this history too. Expiry takes no number,
+    /// so the `counter` alone does not show that a return to copies of the disks has undone one.
+    pub fn had_reached(&self, time: ShardTime, counter: u64) -> bool {
+        // Format 7 did not always note when it skipped.
+        let is_unknown = self.header.numbers().is_some_and(|it| it.left_undated(counter));
+        let has_had_ages = self.header.has_own_ages() || self.max_ages.version > 0;
+        !(is_unknown && has_had_ages) && self.header.had_reached(time, counter)
     }
 }
 

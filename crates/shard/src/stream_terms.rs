@@ -12,13 +12,13 @@ use flotilla_types::WallTime;
 use jiff::Timestamp;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Terms {
+pub struct Terms {
     pub lifetime: Lifetime,
     pub is_closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Lifetime {
+pub enum Lifetime {
     #[default]
     Unlimited,
     Idle(Duration),

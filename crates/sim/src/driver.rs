@@ -72,8 +72,8 @@ impl Sim {
             Background(job) => self.step_background_job(node, job),
             Lookup { ticket, shard, lookup, confirmed } => {
                 let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
-                    if let EngineError::ForeignCursor { resume_from } = error {
-                        return Reply::Failed(Error::ForeignPosition { resume_from });
+                    if let EngineError::ForeignCursor = error {
+                        return Reply::Failed(Error::from_another_history());
                     }
                     assert!(self.spoiled_nodes().contains(&node), "an undamaged engine: {error}");
                     self.fail_read(node, Some(shard), error);

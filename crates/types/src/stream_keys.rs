@@ -24,6 +24,11 @@ pub fn log_of(name: &[u8]) -> Option<&[u8]> {
     (length <= LOG_NAME_BYTES && part.starts_with(b"/")).then_some(log)
 }
 
+/// The log of the stream whose `part` this is, if it is any's.
+pub fn log_if_part<'a>(key: &'a [u8], part: &str) -> Option<&'a [u8]> {
+    log_of(key).filter(|log| key == name(log, part))
+}
+
 /// Whether keys of more than one stream can begin with `prefix`.
 pub fn spans_streams(prefix: &[u8]) -> bool {
     START.starts_with(prefix) || prefix.starts_with(START) && log_of(prefix).is_none()

@@ -187,6 +187,18 @@ impl Write {
                     return Err(Error::Invalid("a record's time must be above 0".into()));
                 }
                 Mutation::Restore { step, .. } => step.validate()?,
+                // Each of these rewrites the log's state, with which a restored room's past shards are stored.
+                Mutation::Trim { log, .. }
+                | Mutation::SetMaxAge { log, .. }
+                | Mutation::DropLog { log }
+                | Mutation::Erase { log, .. }
+                | Mutation::Replace { log, .. }
+                    if *log == RESTORE_KEY =>
+                {
+                    let why =
+                        "the log flotilla/restore is reserved, and goes only with its partition";
+                    return Err(Error::Invalid(why.into()));
+                }
                 _ => {}
             }
         }

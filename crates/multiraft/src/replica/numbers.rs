@@ -31,7 +31,8 @@ const MOST_FURTHER: u64 =
 /// What a leader has done about its shard's numbers.
 #[derive(Default)]
 pub struct Numbering {
-    has_leapt: bool,
+    /// The format of its last leap.
+    leapt_in: Option<FormatVersion>,
     /// In format 6, which has no leaps.
     has_skipped: bool,
     /// The [further numbers](Command::further_numbers) that its log may yet take.
@@ -61,14 +62,15 @@ impl Replica {
             lead.numbering.charge(further, log.last(), log.applied());
             let leap = self.leap_in(lead.term, self.must_skip(), env).stamp(Stamp::default());
             self.consensus.propose_in_opening(&leap);
-            lead.numbering.has_leapt = true;
+            lead.numbering.leapt_in = Some(self.format_of_leaps(env));
         }
     }
 
-    /// For a term that began in format 6. Call before a leader proposes anything that takes a number, and even if
+    /// For a term that began in an earlier format. Call before a leader proposes anything that takes a number, and even if
     /// writes are being refused, since the fast path will not look.
     pub(super) fn leap_numbers(&mut self, lead: &mut Leadership, env: &Env) {
-        if lead.numbering.has_leapt || self.stopped.is_some() {
+        let has_leapt = lead.numbering.leapt_in >= Some(self.format_of_leaps(env));
+        if has_leapt || self.stopped.is_some() {
             return;
         }
         if self.leaps_numbers(env) {
@@ -84,12 +86,18 @@ impl Replica {
         env.is_in_force(FormatVersion::V7) || self.state.leapt_in().is_some()
     }
 
+    #[inline]
+    fn format_of_leaps(&self, env: &Env) -> FormatVersion {
+        if env.is_in_force(FormatVersion::V8) { FormatVersion::V8 } else { FormatVersion::V7 }
+    }
+
     pub(super) fn leap_in(&self, term: Term, skips: bool, env: &Env) -> Command {
         let leaps = self.consensus.entries().leaps();
         let mut term_leaps = Vec::from_iter(leaps.map(|it| (it.term.0, it.index.0)));
         term_leaps.reverse();
         let (term, settled, random) = (term.0, self.state.counter(), self.draw(env));
-        Command::leap(&Leap { term, settled, skips, random, term_leaps })
+        let leap = Command::leap(&Leap { term, settled, skips, random, term_leaps });
+        leap.in_format(|| self.format_of_leaps(env))
     }
 
     fn draw(&self, env: &Env) -> u32 {

@@ -368,7 +368,7 @@ impl ReadFailure {
             | EngineError::Io(_)
             | EngineError::WouldBlock
             | EngineError::Withdrawn
-            | EngineError::ForeignCursor { .. } => {
+            | EngineError::ForeignCursor => {
                 return Err(error);
             }
         };

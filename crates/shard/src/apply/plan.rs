@@ -85,6 +85,17 @@ impl Shard {
                     steps.extend(self.plan_item(name, item, change, &mut effect)?);
                 }
                 Change::Trim(_) | Change::SetMaxAge(_) | Change::Edit(..) => {
+                    if let Change::Trim(before) = change {
+                        let (log, next_position) = (partition.log(name), last + 1);
+                        match batch.is_of_format_8 {
+                            true => {
+                                self.check_trim(partition, &log, before, next_position, facts)?
+                            }
+                            false => {
+                                self.check_trim_of_format_7(&log, before, next_position, facts)?
+                            }
+                        }
+                    }
                     steps.push(self.plan_log(
                         partition.log(name),
                         change,
@@ -145,12 +156,6 @@ impl Shard {
         let step = match change {
             Change::Trim(before) => {
                 let last_cut = || self.readable_record(&log, before - 1, facts);
-                let is_below_the_log = self.may_be_below_a_log(before) && last_cut().is_none();
-                match before > old.restored_at {
-                    _ if is_below_the_log => {}
-                    true => self.header.check_cursor(before, effect.version + 1)?,
-                    false => self.check_restored_cursor(before, facts)?,
-                }
                 let shown_mark = before.min(effect.version + 1);
                 let mark = match old.restored_at > 0 && self.may_cut_restored_records(before) {
                     true => last_cut().map_or(0, |it| it.position + 1),
@@ -198,12 +203,6 @@ impl Shard {
     ) -> LogState {
         let expired_before = self.expiry().expired_before(log, &state);
         LogState { max_age, expired_before, first_generation: self.rules().generation, ..state }
-    }
-
-    /// Whether a trim to `before` is of another history, and so is taken only if it removes nothing.
-    #[inline]
-    pub(super) fn may_be_below_a_log(&self, before: u64) -> bool {
-        self.header.has_skips() && self.header.is_between_spans(before)
     }
 
     /// A record that brings its own date must not be earlier than the last that is no marker.

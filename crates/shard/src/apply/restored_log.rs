@@ -52,16 +52,6 @@ impl Shard {
         self.with_max_age(&partition.log(name), new, longer.or(theirs))
     }
 
-    /// Of a trim to a position from before its log was begun. Only one in a gap has the fact.
-    pub(super) fn check_restored_cursor(&self, before: u64, facts: &Facts) -> Result<(), Error> {
-        match &facts.past_shards {
-            Some(past) if self.header.is_between_spans(before) && !past.gave(before) => {
-                Err(Error::from_another_history())
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Whether some record that is shown below `before` may be stored from there on.
     #[inline]
     pub(super) fn may_cut_restored_records(&self, before: u64) -> bool {

@@ -7,7 +7,7 @@
 //! - An append renews `alive`, if the stream has a TTL.
 //! - An append is refused while the stream is closed, unless it is a restore's, or an import's with a guard on the `config`.
 //! - An append after the stream's end begins a plain log, and first drops the stream's keys. A stream with no
-//!   `config` has ended once its log is empty. In format 7 so has one with a lifetime and no `alive`.
+//!   `config` has ended once its log is empty, but from format 8 on not for an import. In format 7 so has one with a lifetime and no `alive`.
 //! - An outage can let a stream's date pass long before `alive` runs out. In format 7 it counts as closed meanwhile.
 //!   In format 6 it is taken, and the shard forgets the stream, whose records then stay.
 //!
@@ -48,6 +48,8 @@ pub(super) struct Stream {
     /// Its terms hold past its date, for as long as `alive` is there.
     outlasts_its_date: bool,
     is_in_format_7: bool,
+    /// An import may have brought its keys before its records, so an empty log does not show that it has ended.
+    may_await_records: bool,
     log: Key,
     config: Key,
     alive: Key,
@@ -157,6 +159,7 @@ impl Shard {
                 touch,
                 outlasts_its_date: false,
                 is_in_format_7: batch.is_of_format_7,
+                may_await_records: batch.is_of_format_8 && batch.is_of_an_import(),
                 log,
                 config,
                 alive,
@@ -280,7 +283,8 @@ impl Shard {
     fn has_ended(&self, stream: &Stream, facts: &Facts) -> bool {
         let last = || self.readable_record(&stream.log, u64::MAX, facts);
         facts.logs[&stream.log].ended_by(self.header.time).is_some()
-            || stream.is_bare(facts) && (stream.touch.drops || last().is_none())
+            || stream.is_bare(facts)
+                && (stream.touch.drops || !stream.may_await_records && last().is_none())
             || stream.has_run_out(facts) && last().is_none()
     }
 

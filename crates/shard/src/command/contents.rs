@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use flotilla_types::{Condition, Epoch, EpochStart, MaxAgeRules, RecordKind, Token, WallTime};
+use flotilla_types::{
+    Condition, Epoch, EpochStart, FormatVersion, MaxAgeRules, RecordKind, Token, WallTime,
+};
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
@@ -44,7 +46,7 @@ pub(crate) enum Body<'a> {
     Jump(u64, Epoch),
     StartEpoch(u64, EpochStart),
     Skip(u64),
-    Leap(Box<Leap>),
+    Leap(Box<Leap>, FormatVersion),
     SetMaxAges(MaxAgeRules),
     StopMaxAges(u64),
     ReviewStreams(Option<&'a [u8]>),
@@ -64,6 +66,9 @@ pub(crate) struct Batch<'a> {
     pub is_of_format_6: bool,
     /// Then no key's name or value makes it a restore's, and it takes a version even if it only trims.
     pub is_of_format_7: bool,
+    /// Then a trim is refused at any position that was lost, as a read is, even if it would remove nothing.
+    /// And an import's first record for a stream with no `config` leaves that stream's keys.
+    pub is_of_format_8: bool,
     /// Formats 3 and 4 had none.
     pub fingerprint: Option<Fingerprint>,
     pub partition: &'a [u8],

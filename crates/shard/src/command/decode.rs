@@ -2,16 +2,18 @@
 
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{
-    Condition, EpochStart, MaxAgeRules, RecordKind, RequestId, Token, WallTime, limits,
+    Condition, EpochStart, FormatVersion, MaxAgeRules, RecordKind, RequestId, Token, WallTime,
+    limits,
 };
 use smallvec::SmallVec;
 
 use super::{
     APPEND, APPEND_AT, BEGIN_LOG, Batch, Body, CONFIRM_DATE, Change, DELETE, DROP_KEYS, DROP_LOG,
-    DROP_PARTITION, ERASE, INCREMENT, JUMP, LAST_WALL_TIME, LEAP_NUMBERS, PASS_COUNTER, PUT,
-    PUT_WITH_TTL, RENEW, REPLACE, RESTORE, RESTORE_RECORD, REVIEW_STREAMS, REVIEW_UNTIL,
-    RestoredRecord, SET_MAX_AGE, SET_MAX_AGES, SKIP, START_EPOCH, STOP_MAX_AGES, Stamp, TRIM,
-    UNNOTED_SKIP, WALL_TIME_BITS, WRITE, WRITE_OF_FORMAT_3, WRITE_OF_FORMAT_6, WRITE_OF_FORMAT_7,
+    DROP_PARTITION, ERASE, INCREMENT, JUMP, LAST_WALL_TIME, LEAP_NUMBERS, LEAP_OF_FORMAT_8,
+    PASS_COUNTER, PUT, PUT_WITH_TTL, RENEW, REPLACE, RESTORE, RESTORE_RECORD, REVIEW_STREAMS,
+    REVIEW_UNTIL, RestoredRecord, SET_MAX_AGE, SET_MAX_AGES, SKIP, START_EPOCH, STOP_MAX_AGES,
+    Stamp, TRIM, UNNOTED_SKIP, WALL_TIME_BITS, WRITE, WRITE_OF_FORMAT_3, WRITE_OF_FORMAT_6,
+    WRITE_OF_FORMAT_7, WRITE_OF_FORMAT_8,
 };
 use crate::checksum::Value;
 use crate::keys::decode_name;
@@ -51,7 +53,9 @@ pub(crate) fn decode<'a>(
         (kind, decoder.0, values) = (kind.wrapping_sub(SEALED), body, Some(all.iter()));
     }
     let body = match (kind, is_sealed) {
-        (WRITE, _) | (WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7, true) | (WRITE_OF_FORMAT_3, false) => {
+        (WRITE, _)
+        | (WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7 | WRITE_OF_FORMAT_8, true)
+        | (WRITE_OF_FORMAT_3, false) => {
             let fingerprint = sealed.as_ref().map(|it| Fingerprint {
                 high: it.fingerprint.high.filter(|_| kind >= WRITE_OF_FORMAT_6),
                 ..it.fingerprint
@@ -68,7 +72,8 @@ pub(crate) fn decode<'a>(
             Body::StartEpoch(count, EpochStart::from_parts(epoch, decoder.varint()?)?)
         }
         (SKIP, true) => Body::Skip(decoder.varint()?),
-        (LEAP_NUMBERS, true) => Body::Leap(decode_leap(decoder)?.into()),
+        (LEAP_NUMBERS, true) => Body::Leap(decode_leap(decoder)?.into(), FormatVersion::V7),
+        (LEAP_OF_FORMAT_8, true) => Body::Leap(decode_leap(decoder)?.into(), FormatVersion::V8),
         (UNNOTED_SKIP, true) => Body::StartEpoch(decoder.varint()?, EpochStart::default()),
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (STOP_MAX_AGES, true) => Body::StopMaxAges(decoder.varint()?),
@@ -120,6 +125,7 @@ fn decode_batch<'a>(
         is_of_format_3,
         is_of_format_6: kind >= WRITE_OF_FORMAT_6,
         is_of_format_7: kind >= WRITE_OF_FORMAT_7,
+        is_of_format_8: kind >= WRITE_OF_FORMAT_8,
         fingerprint,
         partition,
         token,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{
     APPEND, Batch, Change, Command, Length, PUT, Stamp, WRITE, WRITE_OF_FORMAT_6,
-    WRITE_OF_FORMAT_7, decode_stamp, scope, start,
+    WRITE_OF_FORMAT_7, WRITE_OF_FORMAT_8, decode_stamp, scope, start,
 };
 use crate::keys::decode_name;
 use crate::request_ids::IdExpiry;
@@ -40,7 +40,7 @@ impl Command {
 #[inline(always)]
 fn parse(command: &[u8]) -> Option<(PlainWrite<'_>, &[u8])> {
     let kind = command.first()?.wrapping_sub(SEALED);
-    matches!(kind, WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7).then_some(())?;
+    matches!(kind, WRITE_OF_FORMAT_6 | WRITE_OF_FORMAT_7 | WRITE_OF_FORMAT_8).then_some(())?;
     let mut rest = Decoder(command.get(SEAL.end..)?);
     let body = rest.blob().ok()?;
     let mut fields = Decoder(body);
@@ -66,7 +66,8 @@ pub(crate) fn decode<'a>(command: &'a [u8], ids: &IdExpiry) -> Option<(Stamp, Ba
         other_id: None,
         is_of_format_3: false,
         is_of_format_6: true,
-        is_of_format_7: command[0] == SEALED + WRITE_OF_FORMAT_7,
+        is_of_format_7: command[0] >= SEALED + WRITE_OF_FORMAT_7,
+        is_of_format_8: command[0] >= SEALED + WRITE_OF_FORMAT_8,
         fingerprint: Some(fingerprint),
         partition,
         token,

@@ -256,5 +256,5 @@ pub enum EngineError {
     /// Only from a [`Lookup`](crate::Lookup). Nothing is wrong with the data: give the reader
     /// [`Error::ForeignPosition`](flotilla_types::Error::ForeignPosition).
     #[error("the position is from another history")]
-    ForeignCursor { resume_from: u64 },
+    ForeignCursor,
 }

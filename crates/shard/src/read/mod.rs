@@ -132,7 +132,7 @@ impl Shard {
         };
         let next_position = self.header.counter + 1;
         match range {
-            _ if self.cursor_between_spans(range).is_some() => Ok(()),
+            _ if self.doubted_cursor(range).is_some() => Ok(()),
             LogRange::From(cursor) => self.header.check_cursor(cursor, next_position),
             // From beyond the end it gives the latest records, and so passes over none.
             LogRange::Before(end) => {
@@ -142,11 +142,12 @@ impl Shard {
         }
     }
 
-    /// The lookup judges such a one, by where its log begins.
+    /// The lookup judges such a one, by its log's state.
     #[inline]
-    fn cursor_between_spans(&self, range: LogRange) -> Option<u64> {
+    fn doubted_cursor(&self, range: LogRange) -> Option<u64> {
         let (LogRange::From(cursor) | LogRange::Before(cursor)) = range else { return None };
-        self.header.is_between_spans(cursor).then_some(cursor)
+        let may_precede_a_restore = (2..=self.header.last_restored()).contains(&cursor);
+        (may_precede_a_restore || self.header.is_in_a_gap(cursor)).then_some(cursor)
     }
 
     /// A log's records and markers from a stored position that is above all in the engine, unless that takes a lookup.

@@ -77,12 +77,13 @@ pub(crate) struct Places {
     pub target: u64,
 }
 
-/// Of a cursor that lies between two of the shard's spans.
+/// Of a cursor that lies in a gap, or may be from before its log was restored.
 #[derive(Clone, Debug)]
 pub(super) struct Doubt {
     cursor: u64,
-    spans: Box<Numbering>,
-    resume_from: u64,
+    was_lost: bool,
+    /// If it lies between two spans of format 6.
+    spans: Option<Box<Numbering>>,
     /// Of the partition, if the buffers know.
     dropped_at: Option<u64>,
     /// The log that [stands for](RESTORE_KEY) those which a restore did not begin, and its state if the buffers know.
@@ -134,18 +135,17 @@ impl Shard {
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
             read.learn(state);
         }
-        if let Some((cursor, spans)) =
-            self.cursor_between_spans(range).zip(self.header.numbering.as_ref())
-        {
+        if let Some(cursor) = self.doubted_cursor(range).filter(|_| wanted.is_shown) {
             let [erasures, records] =
                 [keys::erasures, keys::records].map(|of| of(&read.log, 1..u64::MAX));
             let (dropped_at, others) = (self.buffered_drop(partition), partition.log(&RESTORE_KEY));
             let state = self.buffered_log_state(partition, &others);
             let mark = Space::Marks.twin(&others);
             let past_shards = mark.clone()..keys::successor(&mark);
-            let (others, resume_from) =
-                ((others, state), spans.resume_from(cursor, self.header.counter));
-            let doubt = Doubt { cursor, spans: spans.clone(), resume_from, dropped_at, others };
+            let (others, was_lost) = ((others, state), self.header.was_lost(cursor));
+            let spans = self.header.numbering.as_ref();
+            let spans = spans.filter(|it| !was_lost && it.have_a_gap_at(cursor)).cloned();
+            let doubt = Doubt { cursor, was_lost, spans, dropped_at, others };
             let view = self.overlay(&[erasures, records, past_shards], view);
             return self.defer(view, Plan::Doubted(read.into(), doubt.into()));
         }
@@ -360,43 +360,48 @@ impl LogRead {
         if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
     }
 
-    /// Fails unless a reader at `cursor` would miss no record unawares: none is below it, and none has been trimmed or
-    /// has expired there since the partition was last dropped. A mark that is itself in a gap has removed nothing.
+    /// Fails if a reader at `cursor` holds records that were lost, or would miss any unawares.
     ///
-    /// A cursor from before a restore is good if the room's [past shards](PastShards) gave it. If not, this shard's
-    /// gaps say nothing of where its reader went astray.
+    /// - The log's own trim mark is always good.
+    /// - A cursor from before a restore is good only if the room's [past shards](PastShards) gave it.
+    /// - Any other in a gap is refused.
+    /// - Format 6 knew its gaps only roughly. A cursor in one of those is good if no record is below it, and none has
+    ///   been trimmed or has expired there since the partition was last dropped.
     pub fn check_doubted(
         &mut self,
-        &Doubt { cursor, ref spans, dropped_at, ref others, resume_from }: &Doubt,
+        &Doubt { cursor, was_lost, ref spans, dropped_at, ref others }: &Doubt,
         view: &dyn View,
         last_drop: u64,
     ) -> Result<(), EngineError> {
-        let unless = |is_good: bool, resume_from| {
-            is_good.then_some(()).ok_or(EngineError::ForeignCursor { resume_from })
-        };
         if self.state.is_none() {
             self.learn(stored::log_state(view, &self.log, last_drop)?);
         }
-        let key = self.log.clone();
-        let log = Log { view, key: &key };
-        self.skip_expired(log)?;
-        let mark = self.mark;
-        if let Some(LogState { restored_at: restored_at @ 1.., .. }) = self.state {
-            return match cursor <= restored_at {
-                true if self.shown_mark >= cursor => Ok(()),
-                true => unless(PastShards::read(view, &others.0)?.gave(cursor), 0),
-                false => unless(self.shown_mark > cursor, resume_from),
-            };
-        }
-        let others = || others.1.map_or_else(|| stored::log_state(view, &others.0, last_drop), Ok);
-        let began_above = !spans.have_a_gap_at(cursor)
-            || mark > cursor
-            || (mark == 0
-                || cursor <= others()?.restored_at
-                || spans.have_a_gap_at(mark)
-                || mark == dropped_at.map_or_else(|| stored::logs_dropped_at(view, &key), Ok)?)
-                && log.last(mark.max(1)..cursor)?.is_none();
-        unless(began_above, resume_from)
+        let (key, state) = (self.log.clone(), self.state.unwrap_or_default());
+        let restored_at = match state.restored_at {
+            0 if was_lost || spans.is_some() => {
+                let stored = || stored::log_state(view, &others.0, last_drop);
+                others.1.map_or_else(stored, Ok)?.restored_at
+            }
+            own => own,
+        };
+        let is_good = if cursor == state.shown_mark {
+            true
+        } else if cursor <= restored_at {
+            PastShards::read(view, &others.0)?.gave(cursor)
+        } else if let Some(spans) = spans {
+            let log = Log { view, key: &key };
+            self.skip_expired(log)?;
+            let mark = self.mark;
+            mark > cursor
+                || (mark == 0
+                    || spans.have_a_gap_at(mark)
+                    || mark
+                        == dropped_at.map_or_else(|| stored::logs_dropped_at(view, &key), Ok)?)
+                    && log.last(mark.max(1)..cursor)?.is_none()
+        } else {
+            !was_lost
+        };
+        is_good.then_some(()).ok_or(EngineError::ForeignCursor)
     }
 
     pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<RawAnswer, EngineError> {

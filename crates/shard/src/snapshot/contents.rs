@@ -111,14 +111,13 @@ impl ContentsReader {
 
     fn add_past_shards(&mut self) {
         let states = self.states.values().map(|it| it.after_drop(self.logs_dropped_at));
-        match states.map(|it| it.restored_at).max().unwrap_or(0) {
+        let restored_at = states.map(|it| it.restored_at).filter(|&it| it > 0).min().unwrap_or(0);
+        match restored_at {
             0 => self.past_shards = PastShards::default(),
-            restored_at if self.past_shards.is_empty() => {
-                self.past_shards.push_without_gaps(restored_at)
-            }
+            _ if self.past_shards.is_empty() => self.past_shards.push_without_gaps(restored_at),
             _ => {}
         }
-        self.header.iter().for_each(|header| self.past_shards.push(header));
+        self.header.iter().for_each(|header| self.past_shards.push(header, restored_at));
         self.contents.past_shards = self.past_shards.to_bytes();
     }
 

@@ -92,7 +92,7 @@ impl<'a> Chunk<'a> {
             return Err(Malformed("a chunk fails its checksum"));
         }
         let mut decoder = Decoder(content);
-        let format @ (3 | 6 | 7) = decoder.byte()? else {
+        let format @ (3 | 6 | 7 | 8) = decoder.byte()? else {
             return Err(Malformed("a chunk is in an unknown format"));
         };
         let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Only the first chunk has the maximum ages. The first byte of a chunk is 3 in later formats too, but 6
-//! if the shard has streams or skips, whose rules no earlier release would keep, and 7 if its numbers leap or it has restored logs.
+//! if the shard has streams or skips, whose rules no earlier release would keep, 7 if its numbers leap or it has restored logs,
+//! and 8 if it keeps every gap.
 //! Values keep their [checksums](crate::checksum), which both ends check, and so does a digest.
 //! The entries are the logical state: no slot, no garbage,
 //! no other shard's ids, and no mark that only hides garbage. So the only erasures are those that
@@ -31,6 +32,9 @@ pub use self::receive::{Piece, WrittenPiece, write_pieces};
 
 /// A chunk's first byte.
 fn format_of(header: &crate::header::Header) -> u8 {
+    if header.is_of_format_8() {
+        return 8;
+    }
     if header.numbers().is_some() || header.last_restored() > 0 {
         return 7;
     }

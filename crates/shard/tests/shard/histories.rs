@@ -71,7 +71,7 @@ fn takes_cursor(shard: &Shard, range: LogRange) -> bool {
         read => match finish(read) {
             Ok(_) => return true,
             Err(refusal) => {
-                assert!(matches!(refusal, EngineError::ForeignCursor { resume_from: 0 }))
+                assert!(matches!(refusal, EngineError::ForeignCursor))
             }
         },
     }

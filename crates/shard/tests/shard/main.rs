@@ -22,6 +22,7 @@ mod leaps;
 mod listings;
 mod long_histories;
 mod losses;
+mod lost_cursors;
 mod max_age;
 mod model;
 mod reads;

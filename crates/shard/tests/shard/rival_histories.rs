@@ -2,7 +2,7 @@
 //! rules for [`Leap`] in a few lines, and runs every log on a real shard. Readers see all that is ever committed.
 
 use flotilla_shard::{Command, Leap};
-use flotilla_types::{Epoch, EpochStart};
+use flotilla_types::{Epoch, EpochStart, FormatVersion};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -18,7 +18,7 @@ enum Bug {
     OpeningEntryCounts,
     /// So does a leap that it replays with no leader.
     ReplayCounts,
-    /// A leader takes its whole log for settled, so a reader is told to go on from too late a place.
+    /// A leader takes its whole log for settled, so a skip does not take over the leaps in it.
     TailIsSettled,
 }
 
@@ -66,7 +66,9 @@ fn replay(log: &[(u64, Entry)]) -> (Shard, Vec<(u64, u32)>) {
     for (_, entry) in log {
         match *entry {
             Entry::Opening => {}
-            Entry::Leap(ref leap) => _ = shard.propose(Command::leap(leap)),
+            Entry::Leap(ref leap) => {
+                _ = shard.propose(Command::leap(leap).in_format(|| FormatVersion::V8))
+            }
             Entry::Epoch(start) => _ = shard.propose(Command::start_epoch_after_loss(start)),
             Entry::Write(name) => records.push((append_to(&mut shard), name)),
         }
@@ -157,7 +159,7 @@ impl Group {
                     None if misses_any_before(position + 1) => {
                         return Err("a cursor passes over a record");
                     }
-                    None if !is_ours && kept.first().is_some_and(|it| it.0 < position) => {
+                    None if !is_ours => {
                         return Err("a reader is not told that it has lost records");
                     }
                     Some(_) if is_ours => return Err("a sound cursor is refused"),

@@ -100,8 +100,8 @@ fn answer(host: &HostHandle, finished: Vec<(Reader, Result<RawAnswer, EngineErro
     let replies = finished.into_iter().map(|(Reader { ticket, shard, .. }, outcome)| {
         let bytes = outcome.as_ref().map_or(0, Lookup::bytes_of);
         let reply = outcome.map(Reply::from).unwrap_or_else(|error| {
-            if let EngineError::ForeignCursor { resume_from } = error {
-                return Reply::Failed(Error::ForeignPosition { resume_from });
+            if let EngineError::ForeignCursor = error {
+                return Reply::Failed(Error::from_another_history());
             }
             host.input(failure::survive_read(shard, error));
             Reply::Failed(Error::NotLeader { leader: None })
