@@ -306,3 +306,13 @@ async fn a_part_that_comes_late_changes_nothing_though_the_later_one_had_no_reco
     assert_eq!(cluster.run("get room/0 role").await.text(), "member");
     assert_holds_just(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn a_file_with_a_time_that_the_servers_have_yet_to_reach_is_refused_whole() {
+    let cluster = crate::backup::new_cluster(1, 1).await;
+    let (file, now) = (tempfile::NamedTempFile::new().unwrap(), flotilla_types::WallTime::now());
+    let ahead = json!({"partition": "other", "log": "log", "time_ms": now.0 + 55_000, "value": 1});
+    let refused = cluster.run(&save(file.path(), [line(0), ahead.to_string()])).await;
+    refused.fails(1, "nothing was imported: line 2: its time is in the future");
+    assert_holds_just(&cluster, 0).await;
+}

@@ -21,6 +21,10 @@ use super::store::Store;
 use super::survey::{File, Share};
 use crate::terminal::escaped;
 
+pub const KEYS_LEDGER: &str = "flotilla/import/keys";
+/// Of [`Part::ties`].
+const MOST_TIES: usize = 100;
+
 /// Stands for a sequence of entries.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
@@ -38,6 +42,9 @@ pub struct Part {
     /// The time and the hash of the last entry that is in.
     pub last_ms: u64,
     pub last: u64,
+    /// Short hashes of the log's other records of that time. `None` if they are too many, or were not all noted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ties: Option<Vec<u32>>,
     /// The hash of the whole file, and the time of its latest record.
     pub file: u64,
     pub latest_ms: Option<u64>,
@@ -145,6 +152,7 @@ impl Ledger {
             whole: share.all,
             last_ms,
             last,
+            ties: share.log.as_ref().and_then(|_| self.ties_after(batch)),
             file: file.hash,
             latest_ms: file.span_ms.map(|(_, latest)| latest),
             earlier,
@@ -152,6 +160,30 @@ impl Ledger {
         };
         puts.push(put(key.into(), part.encode()));
         (part, puts)
+    }
+
+    fn ties_after(&self, batch: &[Entry]) -> Option<Vec<u32>> {
+        let Some((last, others)) = batch.split_last() else {
+            return self.last.as_ref()?.ties.clone();
+        };
+        let tied = others.iter().rev().take_while(|it| it.time_ms() == last.time_ms());
+        let mut ties = Vec::from_iter(tied.map(|it| it.hash() as u32));
+        match &self.last {
+            _ if ties.len() < others.len() => {}
+            Some(part) if part.last_ms == last.time_ms() => {
+                ties.extend(part.ties.as_ref()?.iter().chain([&(part.last as u32)]))
+            }
+            None if self
+                .old
+                .as_ref()
+                .and_then(|it| it.end)
+                .is_some_and(|it| it.time_ms == last.time_ms()) =>
+            {
+                return None;
+            }
+            _ => {}
+        }
+        (ties.len() <= MOST_TIES).then_some(ties)
     }
 
     /// After the puts for `part` were written, the last with this `version`.
@@ -171,6 +203,14 @@ impl Part {
         }
     }
 
+    /// Whether a record with one of these hashes may be among the log's last, which share their time.
+    pub fn may_end_with_any(&self, hashes: &[u64]) -> bool {
+        let has = |ties: &Vec<u32>| {
+            hashes.iter().any(|&it| it == self.last || ties.contains(&(it as u32)))
+        };
+        self.ties.as_ref().is_none_or(has)
+    }
+
     fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("it has only numbers and text").into()
     }
@@ -179,7 +219,7 @@ impl Part {
 /// The key that shows that an import made this put, if it is of a stream's `config`.
 pub fn config_mark(put: &Mutation) -> Option<Bytes> {
     let Mutation::Put { key, value } = put else { return None };
-    let is_config = *key == stream_keys::name(stream_keys::log_of(key)?, "config");
+    let is_config = stream_keys::log_if_part(key, "config").is_some();
     is_config.then(|| format!("{LEDGER_PREFIX}config/{:016x}", hash(0, &[key, value])).into())
 }
 
@@ -195,7 +235,7 @@ pub fn name_hash(name: &str) -> u64 {
 pub fn progress_key(share: &Share) -> String {
     match &share.log {
         Some(log) => format!("{LEDGER_PREFIX}{:016x}", hash(0, &[log])),
-        None => format!("{LEDGER_PREFIX}keys"),
+        None => KEYS_LEDGER.into(),
     }
 }
 

@@ -22,8 +22,11 @@ pub const WINDOW_BYTES: usize = 64 << 20;
 const ENTRY_BYTES: usize = size_of::<Entry>();
 
 pub const LEDGER_PREFIX: &str = flotilla_types::IMPORT_PREFIX;
-/// The keys in which commands keep their progress. An export may hold them, and they mean nothing elsewhere.
-const BOOKKEEPING: [&str; 2] = [LEDGER_PREFIX, "flotilla/restore"];
+
+/// Whether a command keeps its progress in this key. An export may hold it, and it means nothing elsewhere.
+fn is_bookkeeping(key: &[u8]) -> bool {
+    key.starts_with(LEDGER_PREFIX.as_bytes()) || flotilla_types::RESTORE_KEY == key
+}
 
 pub struct Entry {
     /// Counted from 1.
@@ -63,6 +66,9 @@ struct Line<'a> {
     partition: Option<&'a RawValue>,
     log: Option<&'a RawValue>,
     key: Option<&'a RawValue>,
+    partition_base64: Option<&'a RawValue>,
+    log_base64: Option<&'a RawValue>,
+    key_base64: Option<&'a RawValue>,
     value: Option<&'a RawValue>,
     value_base64: Option<&'a RawValue>,
     time: Option<&'a RawValue>,
@@ -125,7 +131,7 @@ impl Lines {
         let (partition, entry) =
             parse(text, line, &mut self.copier).map_err(|why| anyhow!("line {line}: {why}"))?;
         if let Mutation::Put { key, .. } = &entry.mutation
-            && BOOKKEEPING.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+            && is_bookkeeping(key)
         {
             self.ignored += 1;
             return Ok(true);
@@ -160,21 +166,16 @@ fn parse<'a>(
     })?;
     let fields: Line =
         serde_json::from_str(text.trim_ascii_end()).map_err(|error| why_not_json(text, &error))?;
-    let partition = name(fields.partition.ok_or("it has no \"partition\"")?, "partition")?;
-    let value = match (fields.value_base64, fields.value) {
-        (Some(encoded), _) => {
-            let decoded = BASE64_STANDARD.decode(bytes_of(encoded)?);
-            decoded.map_err(|error| format!("its \"value_base64\" is not base64: {error}"))?.into()
-        }
-        (None, Some(value)) => bytes_of(value)?,
-        (None, None) => return Err("it has no \"value\"".into()),
-    };
+    let partition = name(fields.partition, fields.partition_base64, "partition")?;
+    let partition = partition.ok_or("it has no \"partition\"")?;
+    let value = field(fields.value, fields.value_base64, "value")?.ok_or("it has no \"value\"")?;
     if value.len() > limits::VALUE_BYTES {
         return Err(format!("its value is longer than {} bytes", limits::VALUE_BYTES));
     }
-    let (name, time) = match (fields.log, fields.key) {
-        (Some(log), None) => (name(log, "log")?, Some(time(&fields)?)),
-        (None, Some(key)) => (name(key, "key")?, None),
+    let log = name(fields.log, fields.log_base64, "log")?;
+    let (name, time) = match (log, name(fields.key, fields.key_base64, "key")?) {
+        (Some(log), None) => (log, Some(time(&fields)?)),
+        (None, Some(key)) => (key, None),
         _ => return Err("it needs either a \"log\" or a \"key\"".into()),
     };
     let (bytes, undated_hash) = (name.len() + value.len(), hash(0, &[&name, &value]));
@@ -213,12 +214,29 @@ fn bytes_of(json: &RawValue) -> Result<Cow<'_, [u8]>, String> {
     })
 }
 
-fn name<'a>(json: &'a RawValue, field: &str) -> Result<Cow<'a, [u8]>, String> {
-    let name = bytes_of(json)?;
-    if json.get().starts_with(['{', '[']) {
-        return Err(format!("its \"{field}\" is neither a string nor a number"));
-    } else if name.len() > limits::NAME_BYTES {
-        return Err(format!("its \"{field}\" is longer than {} bytes", limits::NAME_BYTES));
+/// Bytes that are not UTF-8 are exported in base64, beside text that has lost some of them.
+fn field<'a>(
+    plain: Option<&'a RawValue>,
+    base64: Option<&'a RawValue>,
+    field: &str,
+) -> Result<Option<Cow<'a, [u8]>>, String> {
+    let Some(encoded) = base64 else { return plain.map(bytes_of).transpose() };
+    match BASE64_STANDARD.decode(bytes_of(encoded)?) {
+        Ok(bytes) => Ok(Some(bytes.into())),
+        Err(error) => Err(format!("its \"{field}_base64\" is not base64: {error}")),
+    }
+}
+
+fn name<'a>(
+    plain: Option<&'a RawValue>,
+    base64: Option<&'a RawValue>,
+    what: &str,
+) -> Result<Option<Cow<'a, [u8]>>, String> {
+    let name = field(plain, base64, what)?;
+    if plain.is_some_and(|it| it.get().starts_with(['{', '['])) {
+        return Err(format!("its \"{what}\" is neither a string nor a number"));
+    } else if name.as_ref().is_some_and(|it| it.len() > limits::NAME_BYTES) {
+        return Err(format!("its \"{what}\" is longer than {} bytes", limits::NAME_BYTES));
     }
     Ok(name)
 }
@@ -286,6 +304,33 @@ mod tests {
         }
         let object = read(r#"{"partition":"42","key":"k","value":{"a": [1]}}"#).unwrap();
         assert_eq!(object[0].1, Mutation::Put { key: "k".into(), value: r#"{"a": [1]}"#.into() });
+    }
+
+    #[test]
+    fn names_that_are_not_utf_8_keep_their_bytes() {
+        let room = r#""partition":"?","partition_base64":"/w==","value":"v""#;
+        let key = format!(r#"{{{room},"key":"?","key_base64":"/g=="}}"#);
+        let record = format!(r#"{{{room},"log_base64":"/Q==","time_ms":1700000000000}}"#);
+        let lines = read(format!("{key}\n{record}")).unwrap();
+        let names = lines.iter().map(|it| (&it.0[..], it.1.name_and_value().0));
+        assert!(names.eq([(&[255][..], &[254][..]), (&[255], &[253])]), "{lines:?}");
+    }
+
+    #[test]
+    fn half_of_a_character_in_utf_16_is_refused_at_its_line() {
+        let (start, end) = PLAIN.split_once('é').unwrap();
+        for order in [u16::to_le_bytes, u16::to_be_bytes] {
+            let with = |units: &[u16]| {
+                let start = Vec::from_iter(format!("\u{feff}{PLAIN}\n{start}").encode_utf16());
+                let all = start.into_iter().chain(units.iter().copied()).chain(end.encode_utf16());
+                read(Vec::from_iter(all.flat_map(order)))
+            };
+            let whole = with(&[0xd83d, 0xde00, 0xfffd]).unwrap();
+            assert_eq!(whole[1].1.name_and_value().1, "\u{1f600}\u{fffd}".as_bytes());
+            for half in [&[0xd83d][..], &[0xde00], &[0xd83d, 0xd83d, 0xde00]] {
+                assert_eq!(with(half), Err("line 2".into()));
+            }
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod lines;
 mod old_ledger;
 mod placing;
 mod store;
+mod streams;
 mod survey;
 mod target;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use flotilla_types::WallTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -87,11 +89,19 @@ impl Import {
             let mut file = open_to_reread(&self.file)?;
             anyhow::Ok((Survey::of(Lines::new(file.text()?), self.part, self.after)?, file))
         });
-        let (survey, file) = first_pass.await?.context(NOTHING)?;
+        let (mut survey, file) = first_pass.await?.context(NOTHING)?;
         if survey.ignored > 0 {
             let what = "in which an import or a restore kept its progress";
             say!("note: leaving out {} keys {what}", survey.ignored);
         }
+        if let Some((time_ms, partition, line)) = &survey.latest {
+            let has_come = store.has_come(partition, WallTime(*time_ms)).await.context(NOTHING)?;
+            ensure!(
+                has_come,
+                "{NOTHING}: line {line}: its time is in the future, by the servers' clocks"
+            );
+        }
+        let streams = std::mem::take(&mut survey.streams);
         let total = survey.shares.values().map(|share| share.all.entries).sum();
         let (importer, file) = (Importer::new(store, BATCH_ENTRIES), Arc::new(Mutex::new(file)));
         let read = || {
@@ -111,6 +121,8 @@ impl Import {
                 "stopped with at least {imported} more lines imported, which a rerun will pass over"
             ),
         })?;
+        let started = streams::start_lifetimes(&importer.store, streams).await;
+        started.context("every line is in, but some streams would never expire. Run this again")?;
         self.options.print_done(
             &json!({ "imported": imported, "skipped": skipped, "partitions": partitions }),
             format!("imported {imported} lines into {partitions} partitions, and passed over {skipped} that were in already"),

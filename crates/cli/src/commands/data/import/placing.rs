@@ -39,6 +39,11 @@ pub enum Refusal {
          that it had, or a new one if it is a further part of the history"
     )]
     NotFirst,
+    #[error(
+        "the file without --part was the first part. If this is that file, leave --part out. If it comes after \
+         that one, give it a higher number: --part 2"
+    )]
+    FirstAgain,
     #[error("the import of {0} has not ended. Run that again first")]
     Unfinished(String),
     #[error("its time is before that of a record that is there already")]
@@ -96,6 +101,9 @@ impl File {
         }
         let is_told = match &last.name {
             Some(name) => self.after.contains(name),
+            None if matches!(number(&self.part), Some(..=1)) && self.after.is_empty() => {
+                return Err(Refusal::FirstAgain);
+            }
             // The first file comes before any other, but this may be that file under a name.
             None => self.hash != last.file || !self.after.is_empty(),
         };
@@ -156,12 +164,16 @@ fn check_new(file: &File, share: &Share, ledger: &Ledger) -> Result<(), Refusal>
         return Err(Refusal::Overlaps);
     }
     // Times put records in order, and tell old ones from new, unless they are equal.
-    match end.map(|end| (share.first_ms.cmp(&end.time_ms), end.hash)) {
+    let may_repeat = |end: End| match &ledger.last {
+        Some(last) => last.may_end_with_any(&share.head),
+        None => end.hash.is_none_or(|it| share.head.contains(&it)),
+    };
+    match end.map(|end| (share.first_ms.cmp(&end.time_ms), end)) {
         // No later record may go in behind an old import that has not ended.
         None | Some((Ordering::Greater, _)) if ledger.last.is_none() => follows,
         None | Some((Ordering::Greater, _)) => Ok(()),
         Some((Ordering::Less, _)) => Err(Refusal::TooEarly),
-        Some((Ordering::Equal, Some(last))) if !share.head.contains(&last) => follows,
+        Some((Ordering::Equal, end)) if !may_repeat(end) => follows,
         Some((Ordering::Equal, _)) => Err(Refusal::Overlaps),
     }
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_client::Client;
-use flotilla_types::{Error, Item, LogRange, Record, Write};
+use flotilla_types::{
+    Error, IMPORT_PREFIX, Item, LogRange, Mutation, Record, RequestId, WallTime, Write,
+};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -42,6 +44,19 @@ impl Store for Cluster {
 }
 
 impl Cluster {
+    /// Whether the partition's shard takes a record of that time. The batch never applies, since its erasure must fail.
+    pub async fn has_come(&self, partition: &Bytes, time: WallTime) -> Result<bool, Error> {
+        let (id, log) = (RequestId::generate(), Bytes::from(format!("{IMPORT_PREFIX}clock")));
+        let dated = Mutation::AppendAt { log: log.clone(), record: Bytes::new(), time };
+        let mutations = [dated, Mutation::Erase { log, position: 1 }].into_iter().collect();
+        let probe = Write { id, partition: partition.clone(), guards: Vec::new(), mutations };
+        match self.write(|| probe.clone()).await {
+            Ok(_) | Err(Error::NoSuchRecord) => Ok(true),
+            Err(Error::TimeOutOfOrder) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// The client gives up on an overload at once when its retries are spent. An import can wait.
     async fn insist<T, F: Future<Output = Result<T, Error>>>(
         &self,

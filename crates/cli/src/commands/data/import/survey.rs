@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
+use flotilla_types::stream_keys;
 
 use super::ledger::{Digest, config_mark};
 use super::lines::{Lines, TargetId};
@@ -13,6 +14,10 @@ pub struct Survey {
     pub shares: HashMap<TargetId, Share>,
     /// Lines that were left out, since their keys are bookkeeping.
     pub ignored: u64,
+    /// The time, partition and line of its latest record.
+    pub latest: Option<(u64, Bytes, u64)>,
+    /// The partition and log of each stream whose `config` or `alive` it puts.
+    pub streams: HashSet<(Bytes, Bytes)>,
 }
 
 pub struct File {
@@ -60,6 +65,7 @@ impl Survey {
         after: Vec<String>,
     ) -> anyhow::Result<Survey> {
         let (mut shares, mut span_ms, mut configs) = (HashMap::new(), None, HashSet::new());
+        let (mut latest, mut streams) = (None::<(u64, _, _)>, HashSet::new());
         while lines.next(|target, partition, entry| {
             let (time, hash) = (entry.time_ms(), entry.hash());
             // The names are copied, or they would keep the lines that share their memory.
@@ -73,7 +79,15 @@ impl Survey {
             });
             share.all = share.all.then(hash);
             configs.extend(config_mark(&entry.mutation).map(|it| (share.partition.clone(), it)));
-            if entry.log().is_some() {
+            if entry.log().is_none() {
+                let key = entry.mutation.name_and_value().0;
+                let log =
+                    ["config", "alive"].iter().find_map(|it| stream_keys::log_if_part(key, it));
+                streams.extend(log.map(|it| (share.partition.clone(), Bytes::copy_from_slice(it))));
+            } else {
+                if latest.as_ref().is_none_or(|it| it.0 < time) {
+                    latest = Some((time, share.partition.clone(), entry.line));
+                }
                 share.head.extend((time == share.first_ms).then_some(hash));
                 let (earliest, latest) = span_ms.unwrap_or((time, time));
                 span_ms = Some((time.min(earliest), time.max(latest)));
@@ -82,6 +96,6 @@ impl Survey {
         let hashes = shares.iter().map(|(id, share)| share.all.then(id[0]).hash);
         let hash = hashes.fold(0, u64::wrapping_add);
         let file = File { part, after, hash, span_ms, configs, was_run_by_0_2: false };
-        Ok(Survey { file, shares, ignored: lines.ignored })
+        Ok(Survey { file, shares, ignored: lines.ignored, latest, streams })
     }
 }

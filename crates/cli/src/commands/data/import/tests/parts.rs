@@ -56,7 +56,11 @@ async fn a_named_part_does_not_hide_those_before_it_from_a_part_that_comes_late(
 async fn the_first_file_is_not_put_again_when_it_is_given_a_name() {
     let model = Model::default();
     model.takes("topic=boats", "").await;
-    model.refuses("topic=boats", "1", "comes after the file without --part").await;
+    model.refuses("topic=boats", "january", "comes after the file without --part").await;
+    for part in ["0", "1"] {
+        model.refuses("topic=boats", part, "was the first part").await;
+        model.refuses("topic=boats other:topic=new", part, "was the first part").await;
+    }
     assert_eq!(model.takes("topic=boats", "1 0").await, 1);
 }
 
@@ -116,4 +120,18 @@ async fn no_key_grows_with_the_number_of_parts() {
     assert_eq!(model.written.borrow().len(), 200);
     let largest = model.keys.borrow().values().map(|it| it.value.len()).max().unwrap();
     assert!(largest < 300, "a key holds {largest} bytes");
+}
+
+#[tokio::test]
+async fn a_part_is_refused_if_it_repeats_any_of_the_records_that_share_the_last_time() {
+    let model = Model::default();
+    model.takes("v@1 w@2 x@2 y@2 z@2", "1").await;
+    assert_eq!(model.takes("new@2", "2").await, 1);
+    for repeated in ["w@2 a@3", "y@2 a@2", "z@2"] {
+        model.refuses(repeated, "3", "may repeat").await;
+    }
+    // So many are not noted, and nothing then shows that a record is new.
+    model.takes(&Vec::from_iter((0..200).map(|it| format!("{it}@3"))).join(" "), "3").await;
+    model.refuses("0@3", "4", "may repeat").await;
+    assert_eq!(model.takes("later@4", "4").await, 1);
 }
