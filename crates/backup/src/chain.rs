@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use bytes::Bytes;
 use flotilla_shard::{ChunkHead, Merge, Merged, Removals, check_chunk};
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Build, Epoch, FormatVersion, ShardId, Slice};
+use flotilla_types::{Build, Epoch, FormatVersion, ShardId, ShardTime, Slice};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::manifest::{MANIFEST, Manifest, ShardCopy};
@@ -40,6 +40,7 @@ pub struct Archive {
 #[derive(Clone, Copy)]
 pub(crate) struct Footing {
     pub counter: u64,
+    pub time: ShardTime,
     pub digest: Digest,
 }
 
@@ -141,7 +142,11 @@ impl Chain {
         for (folder, copy) in self.layers(shard) {
             files.push((copy, FileReader::check_unchanged(folder, shard, copy).await?));
         }
-        Ok(Some(Footing { counter: last.counter, digest: check_digest(shard, files)? }))
+        let digest = check_digest(shard, files)?;
+        let mut file = FileReader::open(&self.links[0].0, shard, *last, READ_BYTES).await?;
+        let first = file.next_chunk().await?.ok_or_else(|| altered(shard))?;
+        let time = ChunkHead::of(&first).map_err(|it| unmergeable(shard, it))?.time();
+        Ok(Some(Footing { counter: last.counter, time, digest }))
     }
 
     pub(crate) async fn read(&self, shard: ShardId) -> Result<ShardReader, Error> {
@@ -167,6 +172,26 @@ impl Chain {
         Ok(ShardReader { shard, layers: files, copies, noted, merge, chunks_merged: 0 })
     }
 
+    /// Finds what it can of other slices' damage without reading their files: any that is missing or cut short.
+    async fn check_lengths(&self) -> Result<(), Error> {
+        let mut listings = BTreeMap::new();
+        for (folder, _) in &self.links {
+            listings.insert(folder.increment, folder.list().await?.files);
+        }
+        for shard in self.shards() {
+            for (folder, copy) in self.layers(shard) {
+                let file = copy.file(shard);
+                if listings[&folder.increment].get(&file) != Some(&copy.summary.bytes) {
+                    let name = folder.name(&file);
+                    return Err(Error::Damaged(format!(
+                        "{name} is missing, or has the wrong length"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// `build` is this program's.
     pub async fn verify(
         mut self,
@@ -174,6 +199,9 @@ impl Chain {
         build: Build,
         progress: &dyn Fn(Progress),
     ) -> Result<Archive, Error> {
+        if slice != Slice::WHOLE {
+            self.check_lengths().await?;
+        }
         let shards = Vec::from_iter(slice.of(self.shards()));
         let meter = Meter::new("verifying", shards.len() as u32, u64::MAX, progress);
         let (key, is_merged) = (RandomState::new(), self.links.len() > 1);

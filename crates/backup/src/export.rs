@@ -4,6 +4,7 @@
 //! A shard whose copy is interrupted is copied again, from a later moment. So is one whose earlier files are
 //! unsound: a run reads all that a restore of its shards would need.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use flotilla_proto::v1::{
@@ -16,7 +17,9 @@ use tonic::{Status, Streaming};
 
 use crate::chain::Footing;
 use crate::leaders::{Leaders, Setback};
-use crate::manifest::{MANIFEST, Manifest, Receipt, ShardCopy, file_of, is_work_of_a_run};
+use crate::manifest::{
+    MANIFEST, Manifest, Receipt, ShardCopy, check_same_keys, file_of, is_work_of_a_run,
+};
 use crate::pace::Meter;
 use crate::place::{Folder, Lock};
 use crate::receipts::{self, Receipts};
@@ -60,10 +63,16 @@ pub async fn back_up(
     let lock = place.lock(scope.slice != Slice::WHOLE)?;
     let increment = next_increment(place, scope.is_incremental).await?;
     let take = async |increment, digest: Option<Digest>| {
-        let run = Run::new(place, increment, leaders, settings).await?;
+        let mut run = Run::new(place, increment, leaders, settings).await?;
         match (digest, &run.chain) {
             (Some(_), None) if increment == 0 => return Err(Error::Incomplete),
-            (Some(digest), Some(chain)) => chain.require(digest)?,
+            (Some(digest), Some(chain)) => {
+                if let Err(refusal) = chain.require(digest) {
+                    let earlier = increment_with(digest, place, increment).await.ok_or(refusal)?;
+                    (settings.warn)(Warning::EarlierDigest(earlier));
+                    run.chain = None;
+                }
+            }
             // With no chain, it rests on nothing that is there.
             _ => {}
         }
@@ -72,6 +81,7 @@ pub async fn back_up(
     let (mut report, was_begun) = take(increment, scope.digest).await?;
     // The shards that an earlier run copied lack what has happened since.
     if was_begun && scope.slice == Slice::WHOLE {
+        report.digest.inspect(|&it| (settings.warn)(Warning::Completed(increment, it)));
         (report, _) = take(increment + 1, report.digest).await?;
     } else if was_begun {
         (settings.warn)(Warning::Resumed);
@@ -84,6 +94,17 @@ pub async fn back_up(
         (settings.warn)(Warning::NotRecorded);
     }
     Ok(report)
+}
+
+/// The one before `end` that has this digest.
+async fn increment_with(digest: Digest, place: &Place, end: u32) -> Option<u32> {
+    for increment in (0..end).rev() {
+        let manifest = Manifest::read(&place.folder(increment)).await.ok().flatten();
+        if manifest.is_some_and(|it| it.digest == Some(digest)) {
+            return Some(increment);
+        }
+    }
+    None
 }
 
 /// The one that is unfinished, or else a new one.
@@ -119,9 +140,11 @@ impl<'a> Run<'a> {
             if cluster != leaders.cluster() {
                 return Err(Error::OtherCluster(cluster));
             }
+            check_same_keys(&place.folder(increment - 1), MANIFEST).await?;
             run.parent = id;
             run.chain = match Chain::open(place, Some(increment - 1)).await {
-                damaged @ Err(Error::Damaged(_)) => run.if_sound(damaged),
+                // The key has opened the last manifest, so it is right for the others.
+                damaged @ Err(Error::Damaged(_) | Error::OtherKey(_)) => run.if_sound(damaged),
                 opened => Some(opened?),
             };
         }
@@ -241,19 +264,32 @@ impl<'a> Run<'a> {
         meter: &Meter<'_>,
     ) -> Result<(ShardCopy, ChunkHead), Error> {
         let Run { leaders, folder, number: run, .. } = self;
+        let footing = &Cell::new(since);
         let copy = leaders.call(shard, async |mut node, watch| {
-            let replies = match since {
-                Some(Footing { counter, .. }) => {
-                    let request = ExportSinceRequest { shard: shard.0, counter };
-                    watch.over(node.export_since(watch.request(request))).await?
+            let (since, head, first, replies) = loop {
+                let since = footing.get();
+                let replies = match since {
+                    Some(Footing { counter, .. }) => {
+                        let request = ExportSinceRequest { shard: shard.0, counter };
+                        watch.over(node.export_since(watch.request(request))).await?
+                    }
+                    None => {
+                        let request = ExportRequest { shard: shard.0 };
+                        watch.over(node.export(watch.request(request))).await?
+                    }
+                };
+                let mut replies = replies.into_inner();
+                let first = next_reply(&mut replies, &watch).await?;
+                let head = head_of(shard, &first)?;
+                if since.is_none_or(|it| head.had_reached(it.time, it.counter)) {
+                    break (since, head, first, replies);
                 }
-                None => {
-                    watch.over(node.export(watch.request(ExportRequest { shard: shard.0 }))).await?
-                }
+                // Records that the last copy left out as expired may be back, so it takes a whole one.
+                footing.set(None);
             };
             let mut file = FileWriter::new(folder, &file_of(shard, *run));
-            match receive(shard, replies.into_inner(), &watch, &mut file, meter).await {
-                Ok((head, last)) => {
+            match receive(first, replies, &watch, &mut file, meter).await {
+                Ok(last) => {
                     let tokens =
                         TokenRange { first: Token(last.first_token), last: Token(last.last_token) };
                     let ((summary, digest), is_whole) = (file.finish().await?, !last.partial);
@@ -276,16 +312,14 @@ fn digest_of(file: Digest, is_whole: bool, since: Option<Footing>) -> Digest {
     file.of_copy(since.filter(|_| !is_whole).map(|it| it.digest), true)
 }
 
-/// Returns what the first chunk says, and the last reply.
+/// Begins with `reply`, and returns the last.
 async fn receive(
-    shard: ShardId,
+    mut reply: ExportReply,
     mut replies: Streaming<ExportReply>,
     watch: &Watch,
     file: &mut FileWriter,
     meter: &Meter<'_>,
-) -> Result<(ChunkHead, ExportReply), Setback> {
-    let mut reply = next_reply(&mut replies, watch).await?;
-    let head = head_of(shard, &reply)?;
+) -> Result<ExportReply, Setback> {
     while !reply.done {
         let bytes = reply.chunk.len() + reply.passed_bytes as usize;
         file.push(reply.chunk).await?;
@@ -293,7 +327,7 @@ async fn receive(
         reply = next_reply(&mut replies, watch).await?;
     }
     meter.pace(reply.passed_bytes as usize).await;
-    Ok((head, reply))
+    Ok(reply)
 }
 
 async fn next_reply(

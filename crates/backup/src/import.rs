@@ -12,7 +12,7 @@ use bytes::Bytes;
 use flotilla_proto::error_from_status;
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
-use flotilla_types::{Epoch, FormatVersion, MaxAgeRule, ShardId, TokenMap};
+use flotilla_types::{Epoch, FormatVersion, ShardId, TokenMap};
 use tokio::sync::Semaphore;
 use tonic::Code;
 
@@ -53,16 +53,15 @@ pub async fn restore(
     let mut restore = Restore { archive, settings, leaders, sources, epoch, window: Window::new() };
     restore.check_format().await?;
     let found = restore.pass("checking", None).await?;
-    if found.iter().all(|shard| shard.finished) {
-        return Err(Error::AlreadyRestored);
-    }
-    let with_rules = restore.add_max_ages().await?;
-    // Leaders tell by the epoch whether their map has the rules, so it must rise above that of one that has.
-    restore.leaders.learn_routes(settings.addrs, with_rules).await?;
-    restore.epoch = epoch.max(restore.leaders.epoch().plus(1));
-    let claimed = restore.pass("claiming", Some(Step::Claim(true))).await?;
     let own =
         Vec::from_iter(restore.shards().filter(|it| archive.has(restore.sources[it.0 as usize])));
+    if found.iter().all(|shard| shard.finished) {
+        // With more slices than shards, the others may have ended before one that has none.
+        let report = Report { epoch: restore.leaders.epoch(), ..archive.report() };
+        return own.is_empty().then_some(report).ok_or(Error::AlreadyRestored);
+    }
+    restore.epoch = restore.begin().await?;
+    let claimed = restore.pass("claiming", Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading", own.len());
     let load = async |shard: ShardId| {
         restore
@@ -104,34 +103,23 @@ impl Restore<'_> {
 
     /// A node would refuse the chunks too, but by then no shard would serve.
     async fn check_format(&self) -> Result<(), Error> {
-        if self.archive.format > FormatVersion::OLDEST {
-            let admin = self.settings.admin(self.leaders.cluster());
-            if admin.status().await.map_err(Error::Status)?.format < self.archive.format.0 {
-                return Err(Error::NotFinalized);
-            }
-        }
-        Ok(())
+        let status = self.settings.admin(self.leaders.cluster()).status().await;
+        let needed = self.archive.format.max(FormatVersion::V8);
+        (status.map_err(Error::Status)?.format >= needed.0).then_some(()).ok_or(Error::NotFinalized)
     }
 
-    /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
-    /// that the new cluster has for the very same logs stands. Returns a version of the map that has them all.
-    async fn add_max_ages(&self) -> Result<u64, Error> {
+    /// Has the directory add the backup's rules and begin an epoch, which it does once for all slices and reruns.
+    /// That comes before any record, since a longer age may be what spares it from a shorter one.
+    async fn begin(&self) -> Result<Epoch, Error> {
+        let Manifest { id, max_ages, proposed_max_ages, .. } = self.archive.chain.newest();
+        let are_proposed = !proposed_max_ages.is_empty();
+        let rules = if are_proposed { proposed_max_ages } else { &max_ages.rules };
         let admin = self.settings.admin(self.leaders.cluster());
-        let before = admin.latest_max_ages().await?;
-        let own: Vec<_> = before.rules.into_iter().map(MaxAgeRule::from).collect();
-        let Manifest { max_ages, proposed_max_ages: proposed, .. } = self.archive.chain.newest();
-        let mut rules = if proposed.is_empty() { &max_ages.rules } else { proposed }.clone();
-        rules.retain(|rule| !own.iter().any(|own| own.has_scope_of(rule)));
-        if rules.is_empty() {
-            return Ok(before.map_version);
-        }
-        if !proposed.is_empty() {
-            let version = admin.propose_max_ages(&rules).await?;
+        let epoch = admin.begin_restore(*id, rules, are_proposed, self.epoch).await?;
+        if are_proposed && admin.max_ages().await?.unconfirmed {
             (self.settings.warn)(Warning::RulesProposed);
-            return Ok(version);
         }
-        // A shard that an earlier run has claimed takes no list until it is restored.
-        Ok(admin.save_max_ages(&rules).await?)
+        Ok(Epoch(epoch.try_into().unwrap_or(u16::MAX)))
     }
 
     async fn pass(

@@ -4,6 +4,7 @@
 //! in place of its plain bytes. Lengths, hashes and digests of frames are of what is stored. A place is encrypted wholly
 //! or not at all, so a manifest that has been swapped for a plain one is refused.
 
+use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
@@ -39,14 +40,23 @@ impl Key {
 
     pub fn load(path: &Path) -> Result<Key, Error> {
         let read = || {
-            Key::parse(&io::read_to_string(std::fs::File::open(path)?.take(LONGEST_FILE_BYTES))?)
+            let mut bytes = Vec::new();
+            std::fs::File::open(path)?.take(LONGEST_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+            if bytes.len() as u64 > LONGEST_FILE_BYTES {
+                return Err(io::Error::other(format!(
+                    "it is longer than {LONGEST_FILE_BYTES} bytes"
+                )));
+            }
+            Key::parse(str::from_utf8(&bytes).map_err(io::Error::other)?)
         };
         read().map_err(|why| Error::KeyFile(path.into(), why))
     }
 
     fn parse(text: &str) -> io::Result<Key> {
-        let lines =
-            Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(str::trim)).join("\n");
+        // A key that is there twice counts once. Its line stays, so that messages have the right numbers.
+        let (lines, mut seen) = (text.trim_start_matches('\u{feff}').lines(), HashSet::new());
+        let lines = lines.map(str::trim).map(|it| if seen.insert(it) { it } else { "" });
+        let lines = Vec::from_iter(lines).join("\n");
         let file = || IdentityFile::from_buffer(lines.as_bytes());
         let key =
             Key { file: file()?, identities: file()?.into_identities().map_err(io::Error::other)? };
@@ -60,6 +70,21 @@ impl Key {
         let mut writer = encryptor.map_err(io::Error::other)?.wrap_output(Vec::new())?;
         writer.write_all(plain)?;
         writer.finish()
+    }
+
+    /// Whether a file that it opens was sealed with just these identities, no more and no fewer.
+    pub(crate) fn is_all_of(&self, sealed: &[u8]) -> bool {
+        // The header has a stanza for each recipient, and perhaps a random one that is for nobody.
+        let header = sealed.split(|&it| it == b'\n').take_while(|line| !line.starts_with(b"---"));
+        let tags =
+            header.filter_map(|line| line.strip_prefix(b"-> ")?.split(|&it| it == b' ').next());
+        let opens = |identity: &dyn age::Identity| {
+            Decryptor::new_buffered(sealed)
+                .and_then(|it| it.decrypt([identity].into_iter()))
+                .is_ok()
+        };
+        tags.filter(|tag| !tag.ends_with(b"-grease")).count() == self.identities.len()
+            && self.identities.iter().all(|it| opens(&**it))
     }
 
     pub(crate) fn open(&self, sealed: &[u8]) -> Result<Vec<u8>, Unopened> {
@@ -78,6 +103,28 @@ impl Key {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_are_all_of_a_files_only_if_they_are_the_same_set() {
+        #[expect(deprecated, reason = "age-keygen makes such keys")]
+        let classic = || age::x25519::Identity::generate().to_string().expose_secret().to_owned();
+        for [a, b, c] in [[(); 3].map(|_| Key::generate()), [(); 3].map(|_| classic())] {
+            let key = |lines: &[&str]| Key::parse(&lines.join("\n")).unwrap();
+            let sealed = key(&[&a, &b]).seal(b"text").unwrap();
+            assert!(key(&[&b, &a, &b]).is_all_of(&sealed));
+            for other in [&[&*a][..], &[&a, &a], &[&a, &c], &[&a, &b, &c]] {
+                assert!(!key(other).is_all_of(&sealed));
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_too_long_is_refused_and_not_cut() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = [Key::generate(), "#".repeat(LONGEST_FILE_BYTES as usize), Key::generate()];
+        std::fs::write(&file, text.join("\n")).unwrap();
+        assert!(Key::load(file.path()).err().unwrap().to_string().contains("is longer than"));
+    }
 
     #[test]
     fn a_file_as_an_editor_saves_it_has_the_same_key_and_no_message_shows_one() {

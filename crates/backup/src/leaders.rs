@@ -8,16 +8,14 @@ use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::{error_from_status, metadata};
 use flotilla_security::Channel;
 use flotilla_types::{Epoch, Limit, NodeId, ShardId, TokenMap};
-use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
 use crate::watch::{Link, Watch};
 use crate::{Error, Settings};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Leaders {
     client: Client,
@@ -62,21 +60,6 @@ impl Leaders {
 
     pub fn epoch(&self) -> Epoch {
         Epoch(self.client.routes().epoch().try_into().unwrap_or(u16::MAX))
-    }
-
-    /// Returns once the routes, and so the epoch, are of `version` or later. One of `addrs` has had it.
-    pub async fn learn_routes(&self, addrs: &[String], version: u64) -> Result<(), Error> {
-        let deadline = Instant::now() + self.options.timeout;
-        while self.client.routes().version() < version {
-            if Instant::now() >= deadline {
-                return Err(Error::StaleRoutes);
-            }
-            // One that is silent must not hold up the others.
-            let all = join_all(addrs.iter().map(|addr| self.client.refresh_routes(addr)));
-            _ = timeout(REFRESH_PATIENCE, all).await;
-            sleep(RETRY_PAUSE).await;
-        }
-        Ok(())
     }
 
     pub fn shard_count(&self) -> u32 {

@@ -108,6 +108,15 @@ pub enum Warning {
         "the backup is complete, but the cluster could not record that, so its metrics will not show it"
     )]
     NotRecorded,
+    #[error(
+        "increment {0}, which an earlier run had begun, is complete with digest {1}. Another follows"
+    )]
+    Completed(u32, Digest),
+    #[error(
+        "the digest is that of increment {0}, and does not cover the later ones, which a run may have completed \
+         just before it was stopped. So this increment copies everything"
+    )]
+    EarlierDigest(u32),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -118,8 +127,6 @@ pub enum Error {
     Status(#[source] AdminError),
     #[error("cannot copy the maximum ages")]
     MaxAges(#[from] AdminError),
-    #[error("no node that answers has the cluster's latest map. It is safe to run this again")]
-    StaleRoutes,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
     #[error(
@@ -135,6 +142,11 @@ pub enum Error {
     NeedsKey(String),
     #[error("the backup's {0} was encrypted with another key, or its first bytes are damaged")]
     OtherKey(String),
+    #[error(
+        "the backup's {0} was encrypted with more or fewer keys than this file has, so some key would not open \
+         all of the backup. Give every run the same keys, or begin a new place"
+    )]
+    OtherKeys(String),
     #[error(
         "the backup's {0} is not encrypted. Leave --key-file out if it never was, and give an encrypted \
          backup a place of its own"
@@ -220,7 +232,7 @@ pub enum Error {
     )]
     Unmapped,
     #[error(
-        "the backup holds data of a later format than the cluster's. Nothing was changed: upgrade every node, run \
+        "a restore needs a cluster that has this release's format in force. Nothing was changed: upgrade every node, run \
          `flotilla upgrade --finalize`, and restore again"
     )]
     NotFinalized,

@@ -252,6 +252,13 @@ pub(crate) fn stored(folder: &Folder, plain: Vec<u8>) -> Result<Vec<u8>, Error> 
     Ok(folder.key().map(|key| key.seal(&plain)).transpose()?.unwrap_or(plain))
 }
 
+/// For a file that has been read, and beside which a run is to write. Every key of a place must open all of it.
+pub(crate) async fn check_same_keys(folder: &Folder, file: &str) -> Result<(), Error> {
+    let Some(key) = folder.key() else { return Ok(()) };
+    let is_same = folder.read(file).await?.is_none_or(|sealed| key.is_all_of(&sealed));
+    is_same.then_some(()).ok_or_else(|| Error::OtherKeys(folder.name(file)))
+}
+
 /// With the digest of its plain bytes.
 async fn read<T>(
     folder: &Folder,

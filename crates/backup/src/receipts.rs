@@ -12,7 +12,9 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::manifest::{MANIFEST, Manifest, RECEIPT, Receipt, ShardCopy, is_work_of_a_run, stored};
+use crate::manifest::{
+    MANIFEST, Manifest, RECEIPT, Receipt, ShardCopy, check_same_keys, is_work_of_a_run, stored,
+};
 use crate::place::{Folder, Lock};
 use crate::{Error, Warning};
 
@@ -81,11 +83,15 @@ pub async fn read_all(
     let files = folder.list().await?.files;
     let names = files.keys().filter(|name| name.starts_with(RECEIPT));
     let reads = stream::iter(names).map(async |name| match Receipt::read(folder, name).await {
-        // It only saved work.
-        Err(damage @ Error::Damaged(_)) => {
+        // It only saved work. In an increment the key is known to be right, since it has opened the last manifest.
+        Err(damage)
+            if matches!(damage, Error::Damaged(_))
+                || parent != 0 && matches!(damage, Error::OtherKey(_)) =>
+        {
             warn(Warning::Unsound(damage));
             Ok(None)
         }
+        Ok(Some(receipt)) => check_same_keys(folder, name).await.map(|()| Some(receipt)),
         read => read,
     });
     let found: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;

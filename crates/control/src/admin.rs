@@ -259,18 +259,21 @@ impl Admin {
         Ok(self.change_in_steps(attempts, set).await?.map_version)
     }
 
-    /// Has `rules` await confirmation, together with the cluster's own. Returns a version of the map that says so.
-    pub async fn propose_max_ages(&self, rules: &[MaxAgeRule]) -> Result<u64, AdminError> {
-        let propose = |channel: Channel| async move {
-            let now = AdminClient::new(channel.clone()).max_ages(v1::MaxAgesRequest {}).await?;
-            let request = v1::SetMaxAgesRequest {
-                rules: rules.iter().cloned().map(Into::into).collect(),
-                if_version: Some(now.get_ref().version),
-                guard_named_rules: false,
-            };
-            ControlClient::new(channel).propose_max_ages(request).await
+    /// Adds a backup's `rules` and begins an epoch, unless that has been done for this `backup`. Returns the epoch
+    /// in which its shards are to begin, which is `least` or later.
+    pub async fn begin_restore(
+        &self,
+        backup: u64,
+        rules: &[MaxAgeRule],
+        are_proposed: bool,
+        least: flotilla_types::Epoch,
+    ) -> Result<u32, AdminError> {
+        let rules = rules.iter().cloned().map(Into::into).collect();
+        let restore = &crate::wire::Restore { backup, rules, are_proposed, epoch: least.0.into() };
+        let begin = |channel| async move {
+            ControlClient::new(channel).begin_restore(restore.clone()).await
         };
-        Ok(self.change(propose).await?.map_version)
+        Ok(self.change(begin).await?.epoch)
     }
 
     /// Puts `rules` in force in place of the proposal that was read at `version`, and waits until every shard

@@ -12,6 +12,7 @@
 //!          list(prefs)                              unless there are none. From format 7
 //!          list(id) list(shard)                     standbys, 0 for none, and those that are behind. From format 7
 //!          version list(entry)                      users: `types/src/users.rs`. From format 7
+//!          list(id:u64)                             the backup whose restore was last begun. From format 8
 //! delta  = format:u8(5) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change, and then any new proposal
@@ -22,6 +23,7 @@
 //!          list(prefs)                              if they change. From format 7
 //!          list(shard id) list(shard) list(shard)   standbys, 0 for none; fell behind; caught up. From format 7
 //!          list(entry)                              the users that change. From format 7
+//!          list(id:u64)                             a backup whose restore begins. From format 8
 //! prefs  = list(id hundredths) list(racks) racks     weights, ranks from the best, and the standby region
 //! racks  = list(blob)
 //! disks  = list(id incarnation:u64)
@@ -100,6 +102,9 @@ impl ClusterMap {
                 Users::encode_entry(out, name, user.as_ref())
             });
         }
+        if self.format >= FormatVersion::V8 {
+            put_list(&mut out, self.restored_backup, |out, id| out.fixed(id));
+        }
         out
     }
 
@@ -146,6 +151,7 @@ impl ClusterMap {
                 true => users(input)?.into(),
                 false => Default::default(),
             },
+            restored_backup: restored_backup(input, format_of(bytes))?,
         };
         map.roles = map.preferences.roles(&map.nodes);
         let highest = map.targets.iter().flat_map(|target| target.0).max();
@@ -201,6 +207,9 @@ impl Delta {
                 Users::encode_entry(out, name, user.as_ref())
             });
         }
+        if self.format >= FormatVersion::V8 {
+            put_list(&mut out, self.restored_backup, |out, id| out.fixed(id));
+        }
         out
     }
 
@@ -238,6 +247,7 @@ impl Delta {
             fell_behind: list_from_7(input, format_of(bytes), shard)?,
             caught_up: list_from_7(input, format_of(bytes), shard)?,
             users: list_from_7(input, format_of(bytes), Users::decode_entry)?,
+            restored_backup: restored_backup(input, format_of(bytes))?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -370,6 +380,13 @@ fn list_from_7<T>(
     item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
 ) -> Result<Vec<T>, Malformed> {
     if format < FormatVersion::V7 { Ok(Vec::new()) } else { list(input, item) }
+}
+
+fn restored_backup(input: &mut Decoder, format: FormatVersion) -> Result<Option<u64>, Malformed> {
+    if format < FormatVersion::V8 {
+        return Ok(None);
+    }
+    Ok(list::<_, Vec<_>>(input, |input| input.fixed())?.pop())
 }
 
 fn disks(input: &mut Decoder) -> Result<BTreeMap<NodeId, Incarnation>, Malformed> {

@@ -80,6 +80,7 @@ pub fn found_with(
         max_ages: MaxAgeRules::default(),
         proposed_max_ages: None,
         last_backup: Default::default(),
+        restored_backup: None,
         reached: BTreeMap::new(),
         lineage: Default::default(),
         preferences,

@@ -132,6 +132,7 @@ pub struct ClusterMap {
     pub(crate) max_ages: MaxAgeRules,
     pub(crate) proposed_max_ages: Option<Vec<MaxAgeRule>>,
     pub(crate) last_backup: WallTime,
+    pub(crate) restored_backup: Option<u64>,
     pub(crate) hold: Option<Hold>,
     /// Only in format 6.
     pub(crate) reached: BTreeMap<NodeId, Epoch>,
@@ -171,6 +172,8 @@ pub struct Delta {
     pub proposed_max_ages: Option<Vec<MaxAgeRule>>,
     /// When a backup was completed.
     pub backup: Option<WallTime>,
+    /// The id of a backup whose restore begins. None before format 8.
+    pub restored_backup: Option<u64>,
     /// When the hold is to end, if that changes. 0 lifts it. None before format 7.
     pub held_until: Option<WallTime>,
     /// Only with `held_until`. Any others than the hold had make it a new hold.
@@ -264,6 +267,11 @@ impl ClusterMap {
     /// When the last backup was completed, or 0.
     pub fn last_backup(&self) -> WallTime {
         self.last_backup
+    }
+
+    /// The id of the backup whose restore was last begun here.
+    pub fn restored_backup(&self) -> Option<u64> {
+        self.restored_backup
     }
 
     pub fn hold(&self) -> Option<&Hold> {
@@ -448,6 +456,7 @@ impl ClusterMap {
         self.split(&delta.splits)?;
         self.version = delta.version;
         self.last_backup = delta.backup.unwrap_or(self.last_backup);
+        self.restored_backup = delta.restored_backup.or(self.restored_backup);
         self.reached.extend(&delta.reached);
         self.raise_format(delta.format);
         delta.naming.iter().for_each(|naming| self.lineage.rename(naming));

@@ -25,6 +25,7 @@ impl ClusterMap {
             max_ages,
             proposed_max_ages,
             last_backup,
+            restored_backup,
             hold,
             reached,
             lineage,

@@ -247,3 +247,14 @@ fn a_map_of_format_7_records_users_and_revoked_names_and_a_leap_keeps_them() {
     assert!(map.encode().ends_with(&[&[3], &entries[..]].concat()));
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
+
+#[test]
+fn a_map_of_format_8_keeps_the_backup_whose_restore_has_begun() {
+    let mut map = ClusterMap::decode(MAP).unwrap().with_format(FormatVersion::V8);
+    let delta = Delta { restored_backup: Some(9), ..map.next_delta() };
+    map.apply(&Delta::decode(&delta.encode()).unwrap()).unwrap();
+    let has_id = |bytes: &[u8]| bytes.windows(9).any(|it| it == b"\x01\x09\0\0\0\0\0\0\0");
+    assert!(has_id(&delta.encode()) && has_id(&map.encode()));
+    map.apply(&map.next_delta()).unwrap();
+    assert_eq!(ClusterMap::decode(&map.encode()).unwrap().restored_backup(), Some(9));
+}

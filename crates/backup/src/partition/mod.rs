@@ -5,6 +5,7 @@
 
 mod compare;
 mod dates;
+mod guards;
 mod plan;
 mod target;
 
@@ -148,7 +149,8 @@ impl Run<'_> {
                     if has_taken_part {
                         return Err(Error::DroppedMeanwhile);
                     }
-                    let claimed = self.claim(Progress { hash, steps: 0 }).await;
+                    let claimed =
+                        self.claim(Progress { hash, steps: 0, batches: Vec::new() }).await;
                     has_taken_part = claimed.is_ok();
                     claimed.map(|()| false)
                 }
@@ -174,7 +176,8 @@ impl Run<'_> {
     async fn claim(&self, progress: Progress) -> Result<(), Error> {
         let pass =
             Restoring::PassCounter { counter: self.contents.counter, random: rand::random() };
-        let pass = (self.positions == Positions::Kept).then(|| (None, Mutation::restore("", pass)));
+        let pass =
+            (self.positions == Positions::Kept).then(|| (Vec::new(), Mutation::restore("", pass)));
         let claim = self.target.write(Condition::Absent, progress.put(), Vec::from_iter(pass));
         match (claim.await, self.positions) {
             (Err(Error::Call(types::Error::Denied)), Positions::Kept) => {
@@ -190,20 +193,22 @@ impl Run<'_> {
 
     /// Returns false if it must look again at how things stand.
     async fn write_from(&self, mut progress: Progress, mut version: u64) -> Result<bool, Error> {
-        let Run { plan, target, meter, .. } = self;
+        let Run { plan, meter, .. } = self;
         if progress.steps == 0 {
-            version = self.check_claim(progress, version).await?;
+            version = self.check_claim(&progress, version).await?;
         }
         while progress.steps < plan.len() {
-            let (steps, bytes) = plan.batch(progress.steps);
-            let next = Progress { steps: progress.steps + steps.len(), ..progress };
+            progress.note_batch(plan.expiring_puts(), version);
+            let (steps, bytes) = plan.batch(progress.steps..plan.len());
+            let next = Progress { steps: progress.steps + steps.len(), ..progress.clone() };
             let note = if next.steps == plan.len() { Progress::REMOVAL } else { next.put() };
-            (progress, version) = match target.write_steps(version, note, steps).await {
+            let write = self.write_steps((&progress, version), (progress.steps, steps), note);
+            (progress, version) = match write.await {
                 Ok(Some(version)) => (next, version),
                 Ok(None) => return Ok(false),
                 Err(Error::Call(
                     types::Error::GuardFailed { guard: 1.., .. } | types::Error::TimeOutOfOrder,
-                )) => return self.give_up(progress, version).await,
+                )) => return self.give_up(&progress, version).await,
                 Err(error) => return Err(error),
             };
             meter.pace(bytes).await;
@@ -212,7 +217,7 @@ impl Run<'_> {
     }
 
     /// Takes the claim back unless the restore can go on. Returns the progress key's version.
-    async fn check_claim(&self, progress: Progress, mut version: u64) -> Result<u64, Error> {
+    async fn check_claim(&self, progress: &Progress, mut version: u64) -> Result<u64, Error> {
         let (target, counter) = (&self.target, self.contents.counter);
         let is_behind = |version| self.positions == Positions::Kept && version <= counter;
         // The shard went past the backup's counter, if it could, only after it had given the claim its version.
@@ -231,16 +236,15 @@ impl Run<'_> {
     }
 
     /// Leaves an ordinary partition to whoever is using it, and fails. Returns false if it must look again.
-    async fn give_up(&self, progress: Progress, mut version: u64) -> Result<bool, Error> {
-        let (ttls, mut done) = (self.plan.ttls_owed(progress.steps), 0);
-        while done < ttls.len() {
-            let (steps, _) = ttls.batch(done);
-            let Some(next) = self.target.write_steps(version, progress.put(), steps).await? else {
-                return Ok(false);
-            };
-            (done, version) = (done + steps.len(), next);
+    async fn give_up(&self, progress: &Progress, mut version: u64) -> Result<bool, Error> {
+        let mut owed = self.plan.ttls_owed(progress.steps);
+        while !owed.is_empty() {
+            let (steps, _) = self.plan.batch(owed.clone());
+            let write = self.write_steps((progress, version), (owed.start, steps), progress.put());
+            let Some(next) = write.await? else { return Ok(false) };
+            (owed.start, version) = (owed.start + steps.len(), next);
         }
-        self.target.write_steps(version, Progress::REMOVAL, &[]).await?;
+        self.target.write(Condition::Version(version), Progress::REMOVAL, Vec::new()).await?;
         Err(Error::WrittenMeanwhile)
     }
 }

@@ -3,14 +3,17 @@
 //! 1. Each log is begun, and gets its age before a rule can expire anything. The first brings the past shards.
 //! 2. The records follow, in their original order across the logs.
 //! 3. Then come the keys, which may speak of those records. Those that expire are first, but with no TTL yet,
-//!    since the absence of one beside the others would say that its time was up.
+//!    since the absence of one beside the others would say that its time was up. Each stream's `config` is last,
+//!    since a gateway serves a stream once that is there.
 //! 4. Those keys get their TTLs, in the same order.
 //!
 //! The progress key counts these steps, and has their hash.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use flotilla_shard::{Contents, CopiedKey, CopiedLog};
-use flotilla_types::{Mutation, RESTORE_KEY, Record, RecordKind, Restoring};
+use flotilla_types::{Mutation, RESTORE_KEY, Record, RecordKind, Restoring, stream_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Positions;
@@ -18,6 +21,8 @@ use super::Positions;
 /// A batch holds up its shard while it is applied, so it stays well below the limits.
 const BATCH_MUTATIONS: usize = 500;
 const BATCH_BYTES: usize = 256 << 10;
+/// Keeps a run from carrying on the work of release 0.4, whose progress key does not show which puts were its own.
+const HASH_SEED: u64 = 1;
 
 pub struct Plan {
     steps: Vec<Mutation>,
@@ -38,8 +43,9 @@ impl Plan {
         steps.extend(records.into_iter().filter_map(|(log, it)| append(log, it, positions)));
 
         let breaks = [begun, steps.len(), steps.len() + keys.len()];
-        let (expiring, lasting): (Vec<_>, Vec<_>) =
+        let (expiring, mut lasting): (Vec<_>, Vec<_>) =
             keys.iter().cloned().partition(|it| it.ttl.is_some());
+        lasting.sort_by_key(|it| stream_keys::log_if_part(&it.name, "config").is_some());
         let put = |CopiedKey { name, value, .. }| Mutation::Put { key: name, value };
         steps.extend(expiring.iter().cloned().chain(lasting).map(put));
         let give_ttl = |CopiedKey { name, value, ttl, .. }| {
@@ -62,7 +68,7 @@ impl Plan {
             },
             _ => [0; 2],
         };
-        self.steps.iter().fold(0, |hash, step| {
+        self.steps.iter().fold(HASH_SEED, |hash, step| {
             let ((name, value), numbers) =
                 (step.name_and_value(), numbers(step).map(u64::to_le_bytes));
             let is_begin = matches!(step, Mutation::Restore { step, .. } if matches!(**step, Restoring::Begin { .. }));
@@ -72,20 +78,32 @@ impl Plan {
         })
     }
 
-    /// The TTLs of just those keys that the first `done` steps have put.
-    pub fn ttls_owed(&self, done: usize) -> Plan {
+    /// The steps that put the keys which are to expire.
+    pub fn expiring_puts(&self) -> Range<usize> {
         let [_, keys, ttls] = self.breaks;
-        let owed = self.steps[ttls..].iter().take(done.saturating_sub(keys));
-        Plan { steps: owed.cloned().collect(), breaks: [0; 3] }
+        keys..keys + self.len() - ttls
+    }
+
+    /// The step that put the key to which `step` gives a TTL.
+    pub fn put_for(&self, step: usize) -> usize {
+        let [_, keys, ttls] = self.breaks;
+        step - ttls + keys
+    }
+
+    /// The steps that give TTLs to the keys that the first `done` steps have left without.
+    pub fn ttls_owed(&self, done: usize) -> Range<usize> {
+        let [_, keys, ttls] = self.breaks;
+        ttls.max(done)..self.len().min(ttls + done.saturating_sub(keys))
     }
 
     pub fn len(&self) -> usize {
         self.steps.len()
     }
 
-    /// The steps that go together after the first `done`, and their bytes.
-    pub fn batch(&self, done: usize) -> (&[Mutation], usize) {
-        let limit = self.breaks.into_iter().find(|&it| it > done).unwrap_or(self.len());
+    /// The first of `steps` that go together, and their bytes.
+    pub fn batch(&self, steps: Range<usize>) -> (&[Mutation], usize) {
+        let done = steps.start;
+        let limit = self.breaks.into_iter().filter(|&it| it > done).fold(steps.end, usize::min);
         let (mut end, mut bytes) = (done, 0);
         while end < limit.min(done + BATCH_MUTATIONS) && bytes < BATCH_BYTES {
             let (name, value) = self.steps[end].name_and_value();
@@ -107,6 +125,7 @@ fn begin(
             name.clone(),
             Restoring::Begin { trimmed_before, max_age, past_shards },
         )),
+        Positions::New if *name == RESTORE_KEY => None,
         // An age that is left over may be the very mistake that emptied the log.
         Positions::New if max_age.is_some() || !records.is_empty() => {
             Some(Mutation::SetMaxAge { log: name.clone(), max_age })

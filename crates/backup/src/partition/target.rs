@@ -1,22 +1,25 @@
 //! The partition that a restore fills, and its progress key.
 //!
 //! ```text
-//! progress   hash of the plan │ steps of it that are done          in decimal, with a space
+//! progress   hash of the plan │ steps of it that are done │ (steps │ version)*      in decimal, with spaces
 //! ```
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_client::Client;
 use flotilla_types::{
-    self as types, Condition, Guard, LogRange, Mutation, RESTORE_KEY as PROGRESS_KEY, Record,
-    RequestId, Restoring, WallTime, Write,
+    self as types, Condition, Guard, Item, LogPage, LogRange, Mutation,
+    RESTORE_KEY as PROGRESS_KEY, Record, RequestId, WallTime, Write,
 };
-use futures::future::try_join_all;
 
 use crate::{Error, Settings};
 
 const PAUSE: Duration = Duration::from_millis(100);
+
+/// A mutation, with what must hold for it to overwrite nobody's write.
+pub type Guarded = (Vec<Guard>, Mutation);
 
 pub struct Target<'a> {
     pub client: Client,
@@ -25,24 +28,46 @@ pub struct Target<'a> {
 }
 
 /// What the progress key holds.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Progress {
     pub hash: u64,
     pub steps: usize,
+    /// For each batch that put keys which are to expire: the steps that were then done, and the version that it
+    /// gave the progress key. The last batch's is missing until the next is written.
+    pub batches: Vec<(usize, u64)>,
 }
 
 impl Progress {
     /// Ends a restore.
     pub const REMOVAL: Mutation = Mutation::Delete { key: PROGRESS_KEY };
 
-    pub fn put(self) -> Mutation {
-        Mutation::Put { key: PROGRESS_KEY, value: format!("{} {}", self.hash, self.steps).into() }
+    pub fn put(&self) -> Mutation {
+        let batches = self.batches.iter().map(|(steps, version)| format!(" {steps} {version}"));
+        let value = format!("{} {}{}", self.hash, self.steps, String::from_iter(batches));
+        Mutation::Put { key: PROGRESS_KEY, value: value.into() }
     }
 
-    /// Earlier releases wrote more numbers, after a hash that no plan of this one has.
+    /// Earlier releases wrote other numbers, after a hash that no plan of this one has.
     fn parse(value: &[u8]) -> Option<Progress> {
-        let mut words = str::from_utf8(value).ok()?.split(' ');
-        Some(Progress { hash: words.next()?.parse().ok()?, steps: words.next()?.parse().ok()? })
+        let mut numbers = str::from_utf8(value).ok()?.split(' ').map(|it| it.parse::<u64>().ok());
+        let (hash, steps) = (numbers.next()??, numbers.next()?? as usize);
+        let batches = std::iter::from_fn(|| Some((numbers.next()?? as usize, numbers.next()??)));
+        Some(Progress { hash, steps, batches: batches.collect() })
+    }
+
+    /// Call with the progress key's `version` before that is written again.
+    pub fn note_batch(&mut self, expiring_puts: Range<usize>, version: u64) {
+        let noted = self.batches.last().map_or(expiring_puts.start, |it| it.0);
+        if noted < self.steps.min(expiring_puts.end) {
+            self.batches.push((self.steps, version));
+        }
+    }
+
+    /// Whether a key that has this `version` is as the step `put` left it. It was absent before that batch, and any
+    /// later write has a higher version than the batch gave the progress key.
+    pub fn is_own(&self, put: usize, version: u64) -> bool {
+        let batch = self.batches.get(self.batches.partition_point(|it| it.0 <= put));
+        batch.is_some_and(|it| version < it.1)
     }
 }
 
@@ -105,40 +130,15 @@ impl Target<'_> {
         }
     }
 
-    /// Returns the progress key's new version, or `None` if a key changed just before TTLs were given.
-    pub async fn write_steps(
-        &self,
-        version: u64,
-        note: Mutation,
-        steps: &[Mutation],
-    ) -> Result<Option<u64>, Error> {
-        let batch = try_join_all(steps.iter().map(|step| self.guarded(step))).await?;
-        let batch = Vec::from_iter(batch.into_iter().flatten());
-        let gives_ttls = matches!(steps.last(), Some(Mutation::PutWithTtl { .. }));
-        match self.write(Condition::Version(version), note, batch).await {
-            Err(Error::Call(types::Error::GuardFailed { .. })) if gives_ttls => Ok(None),
-            written => written.map(Some),
-        }
+    pub async fn get(&self, key: &Bytes) -> Result<Option<Item>, Error> {
+        self.despite_overload(|| self.client.get(self.name.clone(), key.clone())).await
     }
 
-    /// So that it overwrites nobody's write. `None` for a TTL whose key has been changed since it was restored.
-    async fn guarded(&self, step: &Mutation) -> Result<Option<(Option<Guard>, Mutation)>, Error> {
-        let (key, condition) = match step {
-            Mutation::Put { key, .. } => (key.clone(), Condition::Absent),
-            Mutation::SetMaxAge { log, .. } => (log.clone(), Condition::LogEndsAt(0)),
-            Mutation::Restore { log, step } if matches!(**step, Restoring::Begin { .. }) => {
-                (log.clone(), Condition::LogEndsAt(0))
-            }
-            Mutation::PutWithTtl { key, value, .. } => {
-                let get = || self.client.get(self.name.clone(), key.clone());
-                match self.despite_overload(get).await? {
-                    Some(it) if it.value == value => (key.clone(), Condition::Version(it.version)),
-                    _ => return Ok(None),
-                }
-            }
-            _ => return Ok(Some((None, step.clone()))),
-        };
-        Ok(Some((Some(Guard { key, condition }), step.clone())))
+    /// With its last record that is neither erased nor a marker.
+    pub async fn end_of(&self, log: &Bytes) -> Result<LogPage, Error> {
+        let read =
+            || self.client.read_log(self.name.clone(), log.clone(), LogRange::LATEST, 1, false);
+        self.despite_overload(read).await
     }
 
     /// Makes `steps` and then `note`, a change to the progress key, if that meets `condition`. Returns its version.
@@ -146,7 +146,7 @@ impl Target<'_> {
         &self,
         condition: Condition,
         note: Mutation,
-        steps: Vec<(Option<Guard>, Mutation)>,
+        steps: Vec<Guarded>,
     ) -> Result<u64, Error> {
         let (count, (guards, mutations)): (_, (Vec<_>, Vec<_>)) =
             (steps.len(), steps.into_iter().unzip());

@@ -11,7 +11,9 @@ use flotilla_disk::{RealDisk, read_checked, write_atomic};
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
-use flotilla_types::{Mutation, NodeId, RequestId, ShardId, TokenMap, WallTime, Write, limits};
+use flotilla_types::{
+    Mutation, NodeId, RequestId, ShardId, Slice, TokenMap, WallTime, Write, limits,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -158,11 +160,24 @@ async fn interrupt_a_restore_and_remove_its_rule(directory: &Path) -> Cluster {
 }
 
 #[tokio::test]
-async fn a_restore_can_be_run_again_though_one_of_its_rules_was_removed() {
+async fn a_restore_that_is_run_again_does_not_put_back_a_rule_that_was_removed() {
     let (_parent, directory) = new_directory();
     let new = interrupt_a_restore_and_remove_its_rule(&directory).await;
     new.run(&format!("restore {}", directory.display())).await.text();
     assert_eq!(read_all(&new.client().await, "large").await.len(), 12);
+    assert_eq!(new.admin().latest_max_ages().await.unwrap().rules, []);
+}
+
+#[tokio::test]
+async fn the_slices_of_a_restore_share_one_epoch_and_one_with_no_shard_succeeds() {
+    let (_parent, directory) = new_directory();
+    let (old, new) = tokio::join!(new_cluster(1, 2), new_cluster(1, 2));
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let has_none = |it: &u32| format!("{it}/3").parse::<Slice>().unwrap().of(0..2).count() == 0;
+    for slice in (1..=3).filter(|it| !has_none(it)).chain((1..=3).filter(has_none)) {
+        let restore = format!("restore {} --slice {slice}/3 --json", directory.display());
+        assert_eq!(new.run(&restore).await.json()["epoch"], 32);
+    }
 }
 
 #[tokio::test]
@@ -183,13 +198,12 @@ async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
     new.run(&format!("recover --lost {lost} --accept-data-loss")).await.text();
 
     let addr = new.address_of([survivor]);
-    let restore = format!("restore {} --addr {addr} --timeout 3s", directory.display());
-    run(&restore).await.fails(1, "max-age --confirm");
-    // A shard that is being restored takes no list.
-    let confirm = format!("max-age --confirm --addr {addr} --timeout 3s");
-    run(&confirm).await.fails(4, "the setting is saved");
-    run(&restore).await.text();
-    assert!(new.run("max-age --prefix room/").await.text().starts_with("1day"));
+    run(&format!("restore {} --addr {addr} --timeout {PATIENCE:?}", directory.display()))
+        .await
+        .text();
+    new.run("max-age --confirm").await.text();
+    assert_eq!(new.admin().latest_max_ages().await.unwrap().rules, []);
+    assert_eq!(read_all(&new.client().await, "large").await.len(), 12);
 }
 
 #[tokio::test]
@@ -684,4 +698,17 @@ async fn a_rule_from_before_a_forgotten_restore_is_proposed_and_expires_nothing_
     new.run("max-age --prefix other/ 1day").await.fails(1, "max-age --confirm");
     new.run(&format!("put {room} key value")).await.text();
     assert!(new.run(&format!("read {room} messages")).await.text().contains("kept"));
+}
+
+#[tokio::test]
+async fn a_slice_claims_no_shard_if_another_slices_file_is_missing() {
+    let (_parent, directory) = new_directory();
+    let (old, new) = tokio::join!(new_cluster(1, 2), new_cluster(1, 2));
+    old.run(&format!("backup {}", directory.display())).await.text();
+    fs::remove_file(files_named(&directory, "shard-1").remove(0)).unwrap();
+    for slice in ["1/2", "2/2"] {
+        let restore = format!("restore {} --slice {slice}", directory.display());
+        new.run(&restore).await.fails(1, "is missing");
+    }
+    new.run("put room key value").await.text();
 }

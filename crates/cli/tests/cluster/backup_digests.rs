@@ -127,3 +127,18 @@ async fn nothing_of_a_file_that_is_swapped_once_it_has_been_verified_reaches_the
     new.run(&format!("restore {}", directory.display())).await.text();
     assert_eq!(new.client().await.get("room", "key").await.unwrap().unwrap().value, value);
 }
+
+/// The run that completed the next increment was stopped before it printed that one's digest.
+#[tokio::test]
+async fn a_run_with_an_earlier_digest_rests_on_nothing_that_it_does_not_cover() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    cluster.run("append room messages kept").await.text();
+    let flags = format!(" --digest {}", back_up(&cluster, &directory, "").await);
+    back_up(&cluster, &directory, &flags).await;
+    let digest = back_up(&cluster, &directory, &flags).await;
+    fs::remove_dir_all(directory.join("increment-1")).unwrap();
+    let verify = format!("restore {} --verify-only --partition room", directory.display());
+    assert_eq!(run(&format!("{verify} --digest {digest} --json")).await.json()["records"], 1);
+    let unknown = format!("backup {} --incremental --digest {:064}", directory.display(), 0);
+    cluster.run(&unknown).await.fails(1, "another digest");
+}

@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use flotilla_known_issue::known_issue;
-
 use crate::backup::{files_named, new_cluster, new_directory, noise};
 use crate::harness::{read_all, run};
 
@@ -29,6 +27,7 @@ async fn an_encrypted_backup_shows_no_text_and_restores_only_with_one_of_its_key
     old.run(&with("backup --slice 1/2", &both)).await.text();
     old.run(&without("backup --slice 2/2")).await.fails(1, "is encrypted");
     old.run(&with("backup --slice 2/2", &wrong)).await.fails(1, "another key");
+    old.run(&with("backup --slice 2/2", &first)).await.fails(1, "more or fewer keys");
     old.run(&with("backup --slice 2/2", &both)).await.text();
     client.append("room", "messages", secret.clone()).await.unwrap();
     old.run(&without("backup --incremental")).await.fails(1, "is encrypted");
@@ -74,7 +73,6 @@ async fn a_key_takes_no_plain_backup_for_an_encrypted_one() {
 }
 
 #[tokio::test]
-#[known_issue("increment-with-other-keys", fails_with = "the spare key does not open it")]
 async fn an_increment_is_refused_unless_each_of_the_backups_keys_opens_it() {
     let ((parent, directory), cluster) = (new_directory(), new_cluster(1, 1).await);
     let [daily, spare, both] = ["daily", "spare", "both"].map(|it| parent.path().join(it));
@@ -87,7 +85,25 @@ async fn an_increment_is_refused_unless_each_of_the_backups_keys_opens_it() {
     };
     cluster.run(&with("backup", &both)).await.text();
     cluster.run("append room messages later").await.text();
-    cluster.run(&with("backup --incremental", &daily)).await;
+    cluster.run(&with("backup --incremental", &daily)).await.fails(1, "more or fewer keys");
     let opened = run(&with("restore --verify-only", &spare)).await;
     assert!(opened.status == Some(0), "the spare key does not open it: {}", opened.stderr);
+}
+
+#[tokio::test]
+async fn an_increment_copies_everything_if_an_earlier_manifests_header_is_damaged() {
+    let ((parent, directory), cluster) = (new_directory(), new_cluster(1, 1).await);
+    let key = parent.path().join("key");
+    fs::write(&key, run("cert backup-key").await.text()).unwrap();
+    let with = |command| format!("{command} {} --key-file {}", directory.display(), key.display());
+    for _ in 0..2 {
+        cluster.run(&with("backup --incremental")).await.text();
+    }
+    // It stays base64, so the header parses and its stanza is for no key.
+    let mut bytes = fs::read(directory.join("manifest")).unwrap();
+    bytes[100] = if bytes[100] == b'A' { b'B' } else { b'A' };
+    fs::write(directory.join("manifest"), bytes).unwrap();
+    run(&with("restore --verify-only")).await.fails(1, "another key");
+    cluster.run(&with("backup --incremental")).await.text();
+    run(&with("restore --verify-only")).await.text();
 }

@@ -372,3 +372,35 @@ async fn without_keys_for_s3_nobody_is_asked_for_any() {
     assert!(listener.accept().is_err());
     run("restore gs://backups/chat --verify-only").await.fails(1, "gs:// is not supported");
 }
+
+/// Records may have expired in the time that is undone, and the last copy would then lack them.
+#[tokio::test]
+async fn a_shard_is_copied_whole_once_a_return_to_a_copy_of_its_disk_has_set_its_time_back() {
+    let (mut cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    add_large_room(&cluster.client().await).await;
+    cluster.run("max-age large messages 1day").await.text();
+    let copied_bytes = async |cluster: &Cluster| {
+        let backup = format!("backup {} --incremental --json", directory.display());
+        cluster.run(&backup).await.json()["bytes"].as_u64().unwrap()
+    };
+    cluster.signal(0, rustix::process::Signal::STOP);
+    cluster.shell("cp -a node-0 copy").await;
+    cluster.signal(0, rustix::process::Signal::CONT);
+    // A write that fails counts time, and takes no number.
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    let erased = cluster.client().await.erase("large", "absent", 1).await;
+    assert_eq!(erased.err(), Some(flotilla_types::Error::NoSuchRecord));
+    let whole = copied_bytes(&cluster).await;
+
+    for goes_back in [true, false] {
+        cluster.cut_power([0]);
+        if goes_back {
+            cluster.shell("rm -r node-0 && mv copy node-0").await;
+        }
+        cluster.restart(0);
+        let is_vouched = async || cluster.run("vouch 1 --yes").await.status == Some(0);
+        eventually("it is vouched for", is_vouched).await;
+        cluster.run("max-age large messages 2days").await.text();
+        assert_eq!(copied_bytes(&cluster).await > whole / 2, goes_back);
+    }
+}

@@ -64,6 +64,7 @@ fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         | Kind::Release(_)
         | Kind::Holders(_)
         | Kind::Users(_)
+        | Kind::Restore(_)
         | Kind::BackedUpMs(_) => false,
     }
 }
@@ -115,6 +116,7 @@ pub(crate) fn decide(
         proposed_max_ages: None,
         rule_changes,
         backup: None,
+        restored_backup: None,
         now,
         held_until: None,
         held_disks: BTreeMap::new(),
@@ -147,6 +149,7 @@ struct Draft<'a> {
     proposed_max_ages: Option<Vec<MaxAgeRule>>,
     rule_changes: &'a mut RuleChanges,
     backup: Option<WallTime>,
+    restored_backup: Option<u64>,
     now: WallTime,
     held_until: Option<WallTime>,
     held_disks: BTreeMap<NodeId, Incarnation>,
@@ -215,6 +218,7 @@ impl Draft<'_> {
                 self.held_until = self.map.hold().map(|_| WallTime(0));
             }
             Kind::BackedUpMs(time) => self.backup = Some(WallTime(time)),
+            Kind::Restore(restore) => return self.begin_restore(restore),
             Kind::MaxAges(request) => return self.change_max_ages(request, false),
             Kind::ConfirmedMaxAges(request) => return self.change_max_ages(request, true),
             Kind::ProposedMaxAges(request) => return self.propose_max_ages(request),
@@ -261,6 +265,31 @@ impl Draft<'_> {
         self.proposed_max_ages = Some(proposal.rules);
         self.max_ages = MaxAgeRules { version: self.map.version() + 1, rules: Vec::new() };
         self.rule_changes.note(&request.rules, self.max_ages.version);
+        Ok(())
+    }
+
+    /// Only the first run adds the backup's rules, since a later one would put back any that an operator has removed.
+    /// The epoch rises in the same version, for a leader tells by its epoch whether its map has had them.
+    fn begin_restore(&mut self, restore: wire::Restore) -> Verdict {
+        let wire::Restore { backup, mut rules, are_proposed, epoch } = restore;
+        if self.map.format() < FormatVersion::V8 {
+            return Err(refusal("a restore needs format 8. Finalize the upgrade first"));
+        }
+        let to_epoch = |it: u32| Epoch::try_from(it).map_err(|error| refusal(error.to_string()));
+        let mut epoch = to_epoch(epoch)?;
+        if self.restored_backup.or(self.map.restored_backup()) != Some(backup) {
+            epoch = epoch.max(to_epoch(u32::from(self.map.epoch().0) + 1)?);
+            let own = &self.max_ages.rules;
+            rules.retain(|rule| !own.iter().any(|own| own.has_scope_of(&rule.clone().into())));
+            let request = SetMaxAgesRequest { rules, ..Default::default() };
+            match are_proposed {
+                _ if request.rules.is_empty() => {}
+                true => self.propose_max_ages(request)?,
+                false => self.change_max_ages(request, false)?,
+            }
+            self.restored_backup = Some(backup);
+        }
+        self.epoch = self.epoch.max(epoch);
         Ok(())
     }
 
@@ -407,7 +436,7 @@ impl Draft<'_> {
         }
         delta.max_ages = (self.max_ages.version > map.version()).then_some(self.max_ages.rules);
         delta.proposed_max_ages = self.proposed_max_ages;
-        delta.backup = self.backup;
+        (delta.backup, delta.restored_backup) = (self.backup, self.restored_backup);
         (delta.held_until, delta.held_disks) = (self.held_until, self.held_disks);
         delta.holders = self.holders;
         for (shard, is_behind) in self.is_behind {
