@@ -231,8 +231,8 @@ fn command_around(at: usize, frame: &[u8]) -> Option<std::ops::Range<usize>> {
     (0..at).rev().find_map(|start| {
         let mut rest = flotilla_types::codec::Decoder(&frame[start..]);
         let (command, end) = (rest.blob().ok()?, frame.len() - rest.0.len());
-        let is_sealed =
-            matches!(command, [0xe5 | 0xe7 | 0xe8, ..]) && flotilla_shard::is_intact(command);
+        let is_sealed = matches!(command, [0xe5 | 0xe7 | 0xe8 | 0xf0, ..])
+            && flotilla_shard::is_intact(command);
         (is_sealed && at < end).then(|| end - command.len()..end)
     })
 }

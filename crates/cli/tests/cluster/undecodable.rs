@@ -30,7 +30,7 @@ fn rewrite_wal(data_dir: &Path, old: &[u8], new: &[u8]) {
     for (number, mut batch) in batches {
         if let Some(at) = batch.windows(old.len()).position(|window| window == old) {
             let end = at + old.len();
-            let is_write = |&start: &usize| batch[start] == 0xe8 && is_intact(&batch[start..end]);
+            let is_write = |&start: &usize| batch[start] == 0xf0 && is_intact(&batch[start..end]);
             let start = (0..at).find(is_write).unwrap();
             batch[at..][..new.len()].copy_from_slice(new);
             reseal(&mut batch[start..end]);

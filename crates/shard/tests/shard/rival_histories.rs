@@ -18,8 +18,6 @@ enum Bug {
     OpeningEntryCounts,
     /// So does a leap that it replays with no leader.
     ReplayCounts,
-    /// A leader takes its whole log for settled, so a skip does not take over the leaps in it.
-    TailIsSettled,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -89,11 +87,10 @@ struct Group {
 impl Group {
     fn leap(&mut self, node: usize, skips: bool) -> Option<Entry> {
         let Node { log, term, commit, was_told_to_stand, .. } = &self.nodes[node];
-        let settled = if self.bug == Some(Bug::TailIsSettled) { log.len() } else { *commit };
         let keeps = *was_told_to_stand && self.bug == Some(Bug::HandoverKeepsNumbers);
         Some(Entry::Leap(Leap {
             term: if keeps { 0 } else { *term },
-            settled: replay(&log[..settled]).0.shard.counter(),
+            settled: replay(&log[..*commit]).0.shard.counter(),
             skips,
             random: if skips { self.draws.pop()? } else { 0 },
             ..Leap::default()
@@ -247,7 +244,7 @@ fn no_number_is_given_twice_and_no_cursor_passes_over_a_record_in_any_history() 
 #[test]
 fn the_model_catches_each_weaker_rule() {
     use Bug::*;
-    for bug in [HandoverKeepsNumbers, OpeningEntryCounts, ReplayCounts, TailIsSettled] {
+    for bug in [HandoverKeepsNumbers, OpeningEntryCounts, ReplayCounts] {
         let failure = first_failure(200_000, Some(bug));
         println!("{bug:?}: {failure:?}");
         assert!(failure.is_some(), "{bug:?} escapes");

@@ -44,7 +44,7 @@ impl History {
         let name = |part| format!("part{}", PARTS - part);
         match (part, self.seed / 4 % 3) {
             (0, _) if self.seed % 4 < 2 => String::new(),
-            (_, 0) => part.to_string(),
+            (_, 0) => (part + 1).to_string(),
             (_, 1) => name(part),
             _ => Vec::from_iter((0..=part).rev().map(name)).join(" "),
         }
