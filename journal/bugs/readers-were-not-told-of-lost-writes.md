@@ -15,6 +15,7 @@ Independent tests found the first five. Each was a shard that could not tell, an
 
 **Tests.** `lost_cursors.rs` has one for each row. Its model goes through random returns to copies, recoveries and restores of a room, with a reader for every moment. A read, a follow and a trim must be refused if and only if the log does not begin with what that reader holds.
 `rival_histories.rs` no longer excuses a log with no earlier record. My first fix still spared such a cursor in the gap of a leap, and that model found at its seed 1909 that one can be lost too. Tests that had required a `resume_from` above 0 now require 0. That model's weaker rule `TailIsSettled` has gone, since it showed only as a `resume_from` that was too late.
+Two of 3,000 seeds failed because the simulator expected no refusal from a shard that had begun again empty. It now allows one there, as it does after a rescue.
 
 **Cost.** A reader that is refused reads its whole log again. A follower that began at the end of a room after its backup is refused at a restore, where it used to miss the restored records. An idle shard gives resuming watches their whole state from a restart of all its nodes until its next write.
 

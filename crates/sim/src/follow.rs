@@ -47,7 +47,7 @@ struct Subscribed {
     owed: u64,
     /// Its shard lost every replica, and with them all versions up to this one.
     lost: u64,
-    /// Its shard was rescued from a copy, which may be older than its cursor.
+    /// Its shard was rescued from a copy that may be older than its cursor, or began again empty.
     may_be_ahead: bool,
     /// The keys that it holds, and those of them that a reset has yet to confirm.
     keys: BTreeSet<Bytes>,
@@ -242,7 +242,8 @@ impl Sim {
         for follower in 0..self.followers.len() {
             if self.shard_of_follower(follower) == shard {
                 let subscriptions = self.followers[follower].subscriptions.iter_mut();
-                subscriptions.for_each(|it| it.lost = self.map.epoch().base());
+                subscriptions
+                    .for_each(|it| (it.lost, it.may_be_ahead) = (self.map.epoch().base(), true));
             }
         }
     }
