@@ -28,7 +28,10 @@ pub(crate) struct Refusal {
 impl Sim {
     pub(crate) fn note_foreign_position(&mut self, ask: &Ask, shard: ShardId, resume_from: u64) {
         let cursors = match ask {
-            Ask::Read(Query::Read { range: LogRange::From(at) | LogRange::Before(at), .. }) => {
+            Ask::Read(
+                Query::Read { range: LogRange::From(at) | LogRange::Before(at), .. }
+                | Query::ReadLog { range: LogRange::From(at) | LogRange::Before(at), .. },
+            ) => {
                 vec![*at]
             }
             Ask::Read(_) => Vec::new(),
