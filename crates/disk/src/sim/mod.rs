@@ -33,6 +33,7 @@ struct State {
     capacity_bytes: u64,
     operations: u64,
     read_bytes: u64,
+    written_bytes: u64,
     cut_power_at: Option<u64>,
     fail_at: Option<u64>,
     /// Bytes that cannot be read until they have been written again.
@@ -70,6 +71,7 @@ impl SimDisk {
             capacity_bytes: 1 << 40,
             operations: 0,
             read_bytes: 0,
+            written_bytes: 0,
             cut_power_at: None,
             fail_at: None,
             bad_sectors: Vec::new(),
@@ -133,6 +135,11 @@ impl SimDisk {
     /// All that has been read so far.
     pub fn read_bytes(&self) -> u64 {
         self.0.lock().read_bytes
+    }
+
+    /// All that has been written so far.
+    pub fn written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
     }
 
     /// Writes that would take the files beyond this fail with [`ErrorKind::StorageFull`].
@@ -366,6 +373,7 @@ impl File for SimFile {
         state.check_space(self.inode, &(offset as usize..offset as usize + bytes.len()))?;
         let range = offset as usize..offset as usize + bytes.len();
         state.bad_sectors.retain(|(inode, at)| *inode != self.inode || !range.contains(at));
+        state.written_bytes += bytes.len() as u64;
         let operation = state.operations;
         let outcome = state.count_operation();
         if let Some((_, how)) = state.stray.take_if(|(from, _)| *from <= operation) {

@@ -345,19 +345,23 @@ fn no_commit_writes_a_large_manifest_again_even_after_a_restart_or_for_a_purge()
         rig.idle(1);
     }
     let mut rig = Rig::open(rig.disk).unwrap();
-    let growth_of_a_commit = |rig: &Rig| {
-        let before = rig.store.stats().used_bytes;
+    let bytes_of_a_commit = |rig: &Rig| {
+        let before = rig.disk.written_bytes();
         rig.commit(&[], &puts(MIRRORED, 0..1, b"vote")).unwrap();
-        rig.store.stats().used_bytes - before
+        rig.disk.written_bytes() - before
     };
-    // A record that had been replaced would have been freed.
-    assert!(growth_of_a_commit(&rig) > 0);
+    let after_the_restart = bytes_of_a_commit(&rig);
     rig.idle(1);
     let manifest_bytes = std::mem::take(&mut rig.written_bytes);
     assert!(manifest_bytes > 8 * options().segment_bytes as u64, "a job wrote {manifest_bytes}");
 
     rig.store.purge(Duration::ZERO);
-    assert!(growth_of_a_commit(&rig) > 0);
+    for bytes in [after_the_restart, bytes_of_a_commit(&rig)] {
+        assert!(
+            bytes < manifest_bytes / 2,
+            "a commit wrote {bytes}, and the manifest has {manifest_bytes}"
+        );
+    }
     rig.idle(10);
     assert!(!rig.store.is_purging());
     let found = contents(&Rig::open(rig.disk).unwrap().store.snapshot(), EVERYTHING).unwrap();
