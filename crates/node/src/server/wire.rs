@@ -4,10 +4,6 @@
 //! then [sends](Wire::send) to all of them. So the kernel's code and ours each stay in the cache for many connections.
 //! The bytes lie on the thread's [`Desk`] meanwhile, and a connection keeps only what could not be passed on.
 //! A connection that has much to read or to write does not wait for the others, but uses its socket in its turn.
-//!
-//! Linux acknowledges in a packet of its own when a read empties a socket that has two short segments unanswered.
-//! That packet costs nearly as much as a reply, which would have carried the acknowledgement a moment later.
-//! So a request that overlaps another is only *peeked* at. It stays in the socket, and the next read passes over it.
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
@@ -29,8 +25,6 @@ use crate::server::limits::read_limit::ReadLimit;
 const AHEAD_BYTES: usize = 4 << 10;
 /// The most that one read takes in a turn, and that one write seals.
 const STEP_BYTES: usize = 64 << 10;
-/// Once so much has been peeked at, the kernel would acknowledge anyway.
-const MOST_PEEKED_BYTES: usize = 1 << 10;
 /// So much output is sent at once, and not at the end of the round.
 const LONG_OUTPUT_BYTES: usize = 16 << 10;
 
@@ -47,10 +41,6 @@ struct Near {
     unread: Vec<u8>,
     /// What the socket has yet to take. No more is accepted until it has.
     unsent: Vec<u8>,
-    /// So much at the front of the socket has been taken already.
-    peeked: usize,
-    /// Something has been read since the last write.
-    owes_acknowledgement: bool,
     has_sealed_end: bool,
 }
 
@@ -111,9 +101,7 @@ impl Wire {
             None => Default::default(),
         };
         let socket = TcpStream::from_std(socket);
-        let (peeked, owes_acknowledgement, has_sealed_end) = Default::default();
-        let near =
-            Near { socket, limit, unread, unsent, peeked, owes_acknowledgement, has_sealed_end };
+        let near = Near { socket, limit, unread, unsent, has_sealed_end: false };
         Ok(Wire { near, records })
     }
 
@@ -186,21 +174,12 @@ impl Near {
         let start = desk.received_bytes;
         while readiness.to_read {
             let room = &mut desk.received[start..start + most];
-            let peeks = self.owes_acknowledgement
-                && most == AHEAD_BYTES
-                && self.peeked < MOST_PEEKED_BYTES
-                && !readiness.has_hung_up;
-            let flags = if peeks { RecvFlags::PEEK } else { RecvFlags::empty() };
-            match rustix::net::recv(&self.socket, room, flags) {
+            // Nothing is left in the socket: bytes that stayed there could keep a small window shut.
+            match rustix::net::recv(&self.socket, room, RecvFlags::empty()) {
                 Ok((bytes, _)) => {
                     // A short read has come to the end. But a hang-up that came with the data is told only once.
                     readiness.to_read = bytes == most || readiness.has_hung_up;
-                    let old = self.peeked.min(bytes);
-                    self.peeked = if peeks { bytes } else { self.peeked - old };
-                    self.owes_acknowledgement = true;
-                    if bytes > old || bytes == 0 {
-                        return Some(Ok(start + old..start + bytes));
-                    }
+                    return Some(Ok(start..start + bytes));
                 }
                 Err(Errno::AGAIN) => readiness.to_read = false,
                 Err(Errno::INTR) => {}
@@ -213,7 +192,6 @@ impl Near {
     /// Returns how much the socket has taken. If that is not all, an event will tell when it has room.
     fn write(&mut self, bytes: &[u8], readiness: &mut Readiness) -> io::Result<usize> {
         let mut sent = 0;
-        self.owes_acknowledgement &= bytes.is_empty();
         while readiness.to_write && sent < bytes.len() {
             match rustix::net::send(&self.socket, &bytes[sent..], SendFlags::NOSIGNAL) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
@@ -238,16 +216,6 @@ impl Near {
             }
         }
         Ok(Poll::Ready(()))
-    }
-}
-
-impl Drop for Near {
-    /// A socket that is closed with bytes unread is reset, and its last replies could be lost.
-    fn drop(&mut self) {
-        if self.peeked > 0 {
-            let room = &mut [0; AHEAD_BYTES][..self.peeked];
-            _ = rustix::net::recv(&self.socket, room, RecvFlags::empty());
-        }
     }
 }
 

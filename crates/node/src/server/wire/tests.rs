@@ -56,10 +56,10 @@ impl Rig {
 }
 
 #[tokio::test]
-async fn each_byte_is_taken_once_whether_it_was_peeked_at_read_ahead_or_left_over() {
+async fn each_byte_is_taken_once_whether_it_was_read_ahead_or_left_over() {
     for seed in 0..20 {
         let ((mut rig, mut client), mut rng) = (rig().await, SmallRng::seed_from_u64(seed));
-        let (mut sent, mut got, mut peeks) = (Vec::new(), Vec::new(), 0);
+        let (mut sent, mut got) = (Vec::new(), Vec::new());
         for _ in 0..300 {
             let length = [rng.random_range(1..200), AHEAD_BYTES, 9000]
                 [rng.random_range(0..12_usize).saturating_sub(9)];
@@ -74,24 +74,24 @@ async fn each_byte_is_taken_once_whether_it_was_peeked_at_read_ahead_or_left_ove
                     }
                 }
             }
-            peeks += usize::from(rig.wire.near.peeked > 0);
         }
         client.shutdown(Shutdown::Write).unwrap();
         while let bytes @ [_, ..] = &rig.take()[..] {
             got.extend(bytes);
         }
-        assert!(got == sent && peeks > 0, "seed {seed}");
+        assert!(got == sent, "seed {seed}");
     }
 }
 
 #[tokio::test]
-async fn a_connection_that_ends_with_a_request_peeked_at_is_not_reset() {
+async fn a_request_that_overlaps_another_leaves_nothing_in_the_socket() {
     let (mut rig, mut client) = rig().await;
     for request in [&b"one"[..], b"two"] {
         client.write_all(request).unwrap();
         assert_eq!(rig.take(), request);
     }
-    assert_eq!(rig.wire.near.peeked, 3);
+    let left = rig.wire.near.socket.peek(&mut [0]).map_err(|it| it.kind());
+    assert_eq!(left, Err(ErrorKind::WouldBlock), "it would keep a small window shut");
     drop(rig);
     assert_eq!(client.read(&mut [0]).unwrap(), 0);
 }
