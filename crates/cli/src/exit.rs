@@ -40,3 +40,41 @@ fn status(error: &anyhow::Error) -> u8 {
         _ => 1,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_proto::v1;
+    use flotilla_proto::v1::error::{Outcome, Reason};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn each_reason_means_what_it_does_to_every_other_client() {
+        let table: Value =
+            serde_json::from_str(include_str!("../../../clients/reasons.json")).unwrap();
+        let cases = table["cases"].as_array().unwrap();
+        for known in (1..99).filter_map(|it| Reason::try_from(it).ok()) {
+            assert!(cases.iter().any(|it| it["reason"] == known.as_str_name()), "{known:?}");
+        }
+        for case in cases {
+            let reason =
+                Reason::from_str_name(case["reason"].as_str().unwrap()).map_or(99, i32::from);
+            let outcome = Outcome::from_str_name(case["outcome"].as_str().unwrap()).unwrap().into();
+            let error = Error::from(v1::Error {
+                reason,
+                outcome,
+                name: "later".into(),
+                ..Default::default()
+            });
+            let found = json!({
+                "reason": case["reason"],
+                "outcome": if error.is_outcome_unknown() { "OUTCOME_UNKNOWN" } else { "NOT_APPLIED" },
+                "retried": error.is_retryable(),
+                "ends_doubt": error.is_recorded(),
+                "exit_status": status(&error.into()),
+            });
+            assert_eq!(&found, case);
+        }
+    }
+}

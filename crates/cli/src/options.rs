@@ -93,6 +93,13 @@ impl ClientOptions {
         value: &impl serde::Serialize,
         text: impl std::fmt::Display,
     ) -> anyhow::Result<()> {
+        if let Some((given, found)) = self.addr.name().zip(self.cluster.name())
+            && given != found
+        {
+            say!(
+                "note: no node named {given} has answered, so this was done in {found}, which was recovered or moved from it"
+            );
+        }
         if let Err(error) = self.print(value, &text) {
             let text = crate::terminal::disarmed(text.to_string(), &std::io::stderr());
             say!("warning: it is done, but the result could not be printed: {error}\n{text}");

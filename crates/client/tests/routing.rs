@@ -803,14 +803,6 @@ async fn a_write_whose_caller_has_left_is_never_sent() {
 }
 
 #[tokio::test]
-async fn a_reason_from_a_later_release_is_tried_again() {
-    use flotilla_proto::v1;
-    let outcome = v1::error::Outcome::NotApplied.into();
-    let error = Error::from(v1::Error { outcome, reason: 99, ..Default::default() });
-    assert!(error.is_retryable() && !error.is_outcome_unknown(), "{error}");
-}
-
-#[tokio::test]
 async fn many_writes_give_up_a_shard_that_has_timed_out_twice() {
     let cluster = Cluster::start();
     cluster.state().refusal = Some(Error::NoQuorum);

@@ -29,6 +29,11 @@ impl OneCluster {
         self.id.get().copied()
     }
 
+    /// That of the nodes which have been chosen, if any have.
+    pub fn name(&self) -> Option<HistoryName> {
+        *self.name.get()?
+    }
+
     /// A node of any other cluster counts as out of reach.
     pub fn meet(&self, found: ClusterId) -> Result<(), Status> {
         match *self.id.get_or_init(|| found) {

@@ -57,7 +57,8 @@ pub async fn run(Args { nodes, yes, client }: Args) -> anyhow::Result<()> {
     let mut lines = Vec::new();
     for NodeStatus { id, addr, unproved, .. } in nodes {
         let vouched = admin.vouch(*id, addr).await;
-        vouched.with_context(|| format!("cannot vouch for node {id}"))?;
+        let done: String = lines.iter().map(|line| format!("{line}; ")).collect();
+        vouched.with_context(|| format!("{done}cannot vouch for node {id}"))?;
         lines.push(match unproved {
             true => format!("node {id} now counts without its peers' word"),
             false => format!("node {id} was not in doubt"),

@@ -18,12 +18,17 @@ class ProgramsTest extends WithCluster {
   }
 
   private static String example(String language) throws Exception {
-    return Files.readString(Path.of("README.md")).split("```" + language + "\n", -1)[1].split("```", -1)[0];
+    return example(language, 1);
+  }
+
+  private static String example(String language, int number) throws Exception {
+    return Files.readString(Path.of("README.md")).split("```" + language + "\n", -1)[number].split("```", -1)[0];
   }
 
   @Test
   void theReadmesJavaRuns() throws Exception {
     assertEquals("Ahoy, all", cluster.run(JAVA, "-cp", CLASSES, save("Lobby.java", example("java"))));
+    assertEquals("Ahoy", cluster.run(JAVA, "-cp", CLASSES, save("Worker.java", example("java", 2))));
   }
 
   @Test
