@@ -153,11 +153,12 @@ class FailuresTest extends WithCluster {
   @Test
   void aMembersCancelledCallsEndAndHoldUpNeitherTheNextNorItsLeaving() throws Exception {
     Member member = client.group("polling", new GroupOptions().prefix("polling/").fromNow());
-    member.next().join();
-    // Each that went on would take a batch, and a quiet group has one a second.
+    IntStream.range(0, 2).forEach(it -> member.next().join().acknowledge().join());
+    // Each that went on would take a batch.
     IntStream.range(0, 500).forEach(it -> member.next().cancel(false));
     member.next().get(1, TimeUnit.MINUTES);
     List<CompletableFuture<Member.Work>> waiting = IntStream.range(0, 500).mapToObj(it -> member.next()).toList();
+    client.get("polling", "k").join(); // They have all begun by then.
     member.close();
     assertThrows(ExecutionException.class, () -> waiting.get(499).get(1, TimeUnit.MINUTES));
   }
