@@ -1,4 +1,5 @@
-//! Tells right tokens from wrong ones quickly, when there are more new ones than can be given a trial.
+//! Tells right tokens from wrong ones quickly, when there are more new ones than can be given a trial. It also
+//! finds the sessions whose tokens may have been revoked.
 //!
 //! A trial costs a handshake with each node. Here one node is shown many tokens on one connection. Its word
 //! decides only who waits, since another node may have newer rights.
@@ -50,7 +51,9 @@ impl Screen {
         for _ in 0..ATTEMPTS {
             let (failures, channel) = self.channel(ca, addrs)?;
             let mut store = StoreClient::new(channel.showing(token));
-            let answer = timeout(PATIENCE, store.routes(RoutesRequest::default())).await;
+            // It asks for no more than it has, which costs the node nothing.
+            let request = RoutesRequest { since_version: u64::MAX };
+            let answer = timeout(PATIENCE, store.routes(request)).await;
             match answer.map(|it| it.map_err(|status| status.code())) {
                 Ok(Ok(_) | Err(Code::PermissionDenied)) => return Some(true),
                 Ok(Err(Code::Unauthenticated)) => {

@@ -1,6 +1,7 @@
 //! One client of the cluster for each token, so that the nodes judge every call by its caller's rights.
 //!
-//! Only a token that the nodes accept gets a session, so there are no more than `access.toml` has listed.
+//! Only a token that the nodes accept gets a session. Each holds connections at the nodes, which have room for fewer
+//! than a cluster may have users. So a session that no request or live reader uses soon ends.
 
 use std::collections::HashMap;
 use std::io::Write;
@@ -9,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use flotilla_client::{Client, ConnectError, Dialer, Error, Options, Routes, Token};
+use flotilla_client::{Client, ConnectError, Dialer, Options, Routes, Token};
 use flotilla_types::ClusterId;
 use futures::future::{FutureExt, Shared};
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +37,9 @@ const STRANGERS: usize = 2048;
 const SUSPECTS: usize = 64;
 /// Between two checks that the nodes still accept a token.
 const RECHECK: Duration = Duration::from_secs(2);
+const IDLE_LIFETIME: Duration = Duration::from_secs(10);
+/// With so many, a new one ends the one that has been idle for longest.
+const MOST_SESSIONS: usize = 1024;
 /// Between two choices of spare addresses.
 const REFRESH: Duration = Duration::from_secs(10);
 const SPARE_ADDRS: usize = 3;
@@ -44,8 +48,19 @@ pub struct Session {
     pub client: Client,
     pub budget: Arc<Budget>,
     pub streams: Streams,
-    /// The gateway is stopping, or the token has been revoked.
+    /// The gateway is stopping, the token has been revoked, or the session was idle.
     pub ended: CancellationToken,
+    pub used_at: Mutex<Instant>,
+}
+
+/// `None` while it is in use. Only the lock on the open sessions keeps that from changing.
+fn idle_for(session: &Arc<Session>) -> Option<Duration> {
+    let mut used_at = session.used_at.lock();
+    if Arc::strong_count(session) > 1 {
+        *used_at = Instant::now();
+        return None;
+    }
+    Some(used_at.elapsed())
 }
 
 type Verdict = Result<Arc<Session>, Failure>;
@@ -112,6 +127,7 @@ impl Sessions {
     pub async fn find(self: &Arc<Self>, token: Option<&str>) -> Result<Arc<Session>, Failure> {
         let Some(ca) = &self.cluster_ca else { return Ok(self.open.read()[""].clone()) };
         if let Some(session) = token.and_then(|token| self.open.read().get(token).cloned()) {
+            *session.used_at.lock() = Instant::now();
             return Ok(session);
         }
         let token = token.and_then(Token::parse).ok_or_else(unauthorized)?;
@@ -140,7 +156,7 @@ impl Sessions {
         let trial = async {
             place.as_ref().ok_or_else(crowded)?;
             let dialer = Dialer::with_token(&ca, &token).map_err(unavailable)?;
-            match self.clone().admit(token, dialer).await {
+            match self.clone().admit(token, ca.clone(), dialer).await {
                 Err(error) if error.is_unauthenticated() => Err(unauthorized()),
                 verdict => verdict.map_err(unavailable),
             }
@@ -173,35 +189,53 @@ impl Sessions {
     async fn admit(
         self: Arc<Self>,
         token: Token,
+        ca: PathBuf,
         dialer: Dialer,
     ) -> Result<Arc<Session>, ConnectError> {
         let options =
             Options { dialer: dialer.naming(self.options.dialer.name()), ..self.options.clone() };
         let client = Client::new(self.ask(&options).await?, options.clone());
         let mut open = self.open.write();
-        let session = open.entry(token.reveal().into()).or_insert_with(|| {
-            tokio::spawn(self.clone().end_once_revoked(token, client.clone(), options));
-            self.session_of(client)
-        });
-        Ok(session.clone())
+        if let Some(session) = open.get(token.reveal()) {
+            return Ok(session.clone());
+        }
+        if open.len() >= MOST_SESSIONS {
+            let idle = open.iter().filter_map(|(token, it)| Some((idle_for(it)?, token)));
+            let idlest = idle.max().map(|(_, token)| token.clone());
+            idlest.and_then(|it| open.remove(&it)).inspect(|session| session.ended.cancel());
+        }
+        let session = self.session_of(client);
+        open.insert(token.reveal().into(), session.clone());
+        tokio::spawn(self.clone().tend(token, ca, options, session.ended.clone()));
+        Ok(session)
     }
 
-    /// The nodes stop serving it by themselves, but to its client they only seem to be out of reach.
-    async fn end_once_revoked(self: Arc<Self>, token: Token, client: Client, options: Options) {
-        loop {
-            sleep(RECHECK).await;
+    /// Ends the session once it is idle, or its token has been revoked. The nodes then stop serving it by themselves,
+    /// but to its client they only seem to be out of reach.
+    async fn tend(
+        self: Arc<Self>,
+        token: Token,
+        ca: PathBuf,
+        options: Options,
+        ended: CancellationToken,
+    ) {
+        while ended.run_until_cancelled(sleep(RECHECK)).await.is_some() {
             if self.is_refresh_due() {
                 self.ask(&options).await.ok();
             }
-            // A read spares the nodes a handshake.
-            let answer = timeout(TRIAL_TIME, client.get("", "")).await;
-            if !matches!(answer, Ok(Ok(_) | Err(Error::Denied)))
-                && self.ask(&options).await.is_err_and(|error| error.is_unauthenticated())
-            {
-                break;
+            // The screen spares the nodes a handshake.
+            let is_revoked = self.screen.passes(&token, &ca, &self.all_addrs()).await != Some(true)
+                && self.ask(&options).await.is_err_and(|error| error.is_unauthenticated());
+            let mut open = self.open.write();
+            // If it has ended, the token may have another by now.
+            let Some(session) = open.get(token.reveal()).filter(|_| !ended.is_cancelled()) else {
+                return;
+            };
+            if is_revoked || idle_for(session) >= Some(IDLE_LIFETIME) {
+                open.remove(token.reveal());
+                ended.cancel();
             }
         }
-        self.open.write().remove(token.reveal()).inspect(|session| session.ended.cancel());
     }
 
     /// It is so for only one caller.
@@ -232,6 +266,7 @@ impl Sessions {
             streams: Streams::new(&budget, self.share_bytes),
             budget,
             ended,
+            used_at: Instant::now().into(),
         })
     }
 }

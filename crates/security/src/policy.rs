@@ -57,9 +57,13 @@ impl Need {
         })
     }
 
-    pub fn of_http(method: &Method, path: &str) -> Need {
+    /// `is_local` if the request comes from the node's own machine.
+    pub fn of_http(method: &Method, path: &str, is_local: bool) -> Need {
         match (method.is_safe(), path) {
-            (true, "/healthz" | "/readyz" | "/stoppable") => Need::Nothing,
+            (true, "/healthz" | "/readyz") => Need::Nothing,
+            // A yes makes the next stop wait for its turn.
+            (true, "/stoppable") if is_local => Need::Nothing,
+            (true, "/stoppable") => Need::Role(Role::Admin),
             (true, _) => Need::Role(Role::Read),
             (false, _) => Need::Role(Role::Admin),
         }
@@ -69,6 +73,14 @@ impl Need {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_admin_or_the_nodes_own_machine_can_make_its_next_stop_wait() {
+        for method in [Method::GET, Method::HEAD] {
+            let needs = [true, false].map(|it| Need::of_http(&method, "/stoppable", it));
+            assert_eq!(needs, [Need::Nothing, Need::Role(Role::Admin)]);
+        }
+    }
 
     #[test]
     fn what_is_not_listed_is_closed_to_clients() {

@@ -131,11 +131,13 @@ async fn writes_that_wait_for_a_leader_stay_within_the_nodes_memory() {
     let calls = stubs.iter().cycle().take(160).map(async |stub| {
         let mut request = tonic::Request::new(request.clone());
         request.set_timeout(std::time::Duration::from_secs(4));
-        stub.clone()
-            .write_many(request)
-            .await
-            .err()
-            .and_then(|it| flotilla_proto::error_from_status(&it))
+        match stub.clone().write_many(request).await {
+            Ok(reply) => reply.into_inner().replies.pop().and_then(|it| match it.result? {
+                reply::Result::Error(error) => Some(error.into()),
+                _ => None,
+            }),
+            Err(status) => flotilla_proto::error_from_status(&status),
+        }
     });
     let refusals = futures::future::join_all(calls).await;
     let peak = cluster.peak_memory_bytes(0) >> 20;

@@ -52,7 +52,8 @@ impl Settling<'_> {
     pub async fn run(&self, client: Client) -> anyhow::Result<()> {
         let budget = Budget::new(MEMORY_BYTES);
         let (streams, ended) = (Streams::new(&budget, 16 << 20), CancellationToken::new());
-        let session = &Arc::new(Session { client, budget, streams, ended });
+        let used_at = tokio::time::Instant::now().into();
+        let session = &Arc::new(Session { client, budget, streams, ended, used_at });
         let (mut cursor, mut done, mut failed, mut example) = (None, 0, 0, None);
         loop {
             let names;

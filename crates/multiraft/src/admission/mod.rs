@@ -285,6 +285,16 @@ impl Account {
         self.user.as_deref().map_or(usize::MAX, User::calls_left)
     }
 
+    #[inline]
+    pub fn has_ceiling(&self) -> bool {
+        self.calls_left() < usize::MAX
+    }
+
+    /// For a call that was admitted and must be made again, so that its user's ceiling counts it only once.
+    pub fn uncount_call(&self) {
+        self.user.as_deref().inspect(|user| user.uncount_call());
+    }
+
     pub fn check(&self, load: Load) -> Result<(), Limit> {
         self.requests.check(load)
     }
@@ -436,6 +446,11 @@ impl Admitted {
 
     fn user(&self) -> Option<&User> {
         self.account.as_ref()?.user.as_deref()
+    }
+
+    /// See [`Account::uncount_call`].
+    pub fn uncount_call(&self) {
+        self.account.iter().for_each(|account| account.uncount_call());
     }
 
     /// Admits more.

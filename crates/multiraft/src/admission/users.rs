@@ -91,9 +91,18 @@ impl User {
         }
     }
 
+    pub fn uncount_call(&self) {
+        self.add_credit(|_| PARTS_PER_CALL);
+    }
+
     fn earn_credit(&self, elapsed: Duration) {
+        self.add_credit(|most| (most as f64 * elapsed.as_secs_f64()) as i64);
+    }
+
+    /// `earned` is given a second's worth.
+    fn add_credit(&self, earned: impl FnOnce(i64) -> i64) {
         let most = i64::from(self.ceiling.load(Relaxed)) * PARTS_PER_CALL;
-        let earned = (most as f64 * elapsed.as_secs_f64()) as i64;
+        let earned = earned(most);
         let add = |credit: i64| (credit < most).then(|| most.min(credit.saturating_add(earned)));
         _ = self.credit.fetch_update(Relaxed, Relaxed, add);
     }

@@ -19,6 +19,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::{Channel, Dialer};
 use flotilla_types::{ClusterId, Epoch, Error, HistoryName, Moment, NodeId, ShardId};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -89,6 +90,10 @@ impl Front {
         There: Future<Output = Result<T, Status>>,
     {
         context.name.check_shard(shard)?;
+        let mut here = || {
+            let attempt = here();
+            self.check_leader_for_ceiling(context, shard).and_then(|()| attempt)
+        };
         if !context.may_forward {
             return here().await;
         }

@@ -4,16 +4,16 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use flotilla_control::{Coalescer, Control};
-use flotilla_security::Security;
+use flotilla_security::{Pass, Role, Security};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -21,6 +21,7 @@ use prometheus_client::registry::Registry;
 
 use crate::api::Front;
 use crate::api::local::Local;
+use crate::groups;
 use crate::lifecycle::stops::{RESERVATION_LASTS, Stops};
 use crate::server::auth;
 use crate::server::limits::connections::ConnectionBudget;
@@ -46,7 +47,7 @@ pub fn router(
     };
     flotilla_console::router(survey)
         .merge(lookups)
-        .route("/metrics", get(move || metrics(registry, pages)))
+        .route("/metrics", get(move |pass| metrics(registry, pages, pass)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
         .route(
@@ -114,6 +115,7 @@ pub fn server() -> http1::Builder {
 async fn metrics(
     registry: Arc<Registry>,
     pages: Arc<Coalescer<Option<Bytes>>>,
+    pass: Option<Extension<Arc<Pass>>>,
 ) -> impl IntoResponse {
     let encode = move || {
         let mut page = String::new();
@@ -121,6 +123,10 @@ async fn metrics(
     };
     let encode = async { tokio::task::spawn_blocking(encode).await.ok().flatten() };
     let page = Option::clone(&*pages.run(METRICS_INTERVAL, encode).await);
+    let page = page.map(|page| match pass {
+        Some(pass) => groups::metrics::for_reader(&page, |it| pass.allows(Role::Read, it)).into(),
+        None => page,
+    });
     page.map(|page| ([(header::CONTENT_TYPE, OPEN_METRICS)], page))
         .ok_or(StatusCode::INTERNAL_SERVER_ERROR)
 }

@@ -4,6 +4,7 @@
 //! is asked, so a stale one costs a redirect and never a wrong answer.
 
 mod caller_name;
+mod ceilings;
 pub mod forward;
 mod forwarders;
 pub mod grpc;
@@ -63,6 +64,7 @@ pub struct Front {
     pub own_client: OwnClient,
     pub pauses: Pauses,
     pub errands: Errands,
+    recent_leaders: ceilings::RecentLeaders,
     pub connections: Arc<ConnectionBudget>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
@@ -133,6 +135,7 @@ impl Front {
             own_client: OwnClient::new(dialer.clone()),
             pauses: Pauses::new(clock::moment()),
             errands: Errands::default(),
+            recent_leaders: Default::default(),
             connections,
             host,
             membership: control.newest_membership(),

@@ -8,7 +8,8 @@ use flotilla_proto::Request;
 use flotilla_security::{Need, Pass, Role};
 use flotilla_types::{Error, Mutation, Restoring, lifetime_ms};
 use http_body_util::BodyExt;
-use hyper::HeaderMap;
+use hyper::body::Body as _;
+use hyper::{HeaderMap, Response};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tonic::body::Body;
@@ -87,9 +88,22 @@ impl AuditedCall {
         }))
     }
 
-    /// `headers` are those of its answer.
-    pub fn finish(mut self, headers: &HeaderMap) {
-        self.outcome = Some(Status::from_header_map(headers).map_or(Code::Ok, |it| it.code()));
+    /// It is recorded with the answer's status, which is in its headers or else in its trailers.
+    pub fn finish(self, answer: Response<Body>) -> Response<Body> {
+        let mut call = Some(self);
+        let mut note = move |headers: &HeaderMap| {
+            if let Some(status) = Status::from_header_map(headers) {
+                call.take().into_iter().for_each(|mut it| it.outcome = Some(status.code()));
+            }
+        };
+        note(answer.headers());
+        answer.map(|body| match body.is_end_stream() {
+            true => body,
+            false => Body::new(body.map_frame(move |frame| {
+                frame.trailers_ref().into_iter().for_each(&mut note);
+                frame
+            })),
+        })
     }
 }
 
@@ -141,10 +155,16 @@ pub fn note_write(context: &Context, request: &Request) {
         };
         let pass = context.pass.as_deref();
         if !context.is_relayed && !pass.is_some_and(|it| it.covers_data(Role::Node)) {
-            record(Log::Data, caller(pass, context.from), || {
-                what["partition"] = name(&write.partition);
-                Event { action: action.into(), what, outcome: "allowed".into() }
-            });
+            // No tenant can then push it out.
+            let is_admins = pass.is_some_and(|it| it.covers_data(Role::Admin));
+            record(
+                if is_admins { Log::Admin } else { Log::Data },
+                caller(pass, context.from),
+                || {
+                    what["partition"] = name(&write.partition);
+                    Event { action: action.into(), what, outcome: "allowed".into() }
+                },
+            );
         }
     }
 }

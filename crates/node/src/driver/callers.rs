@@ -259,6 +259,12 @@ impl Callers {
             entry.admitted.prefetch(Reach::Far);
         }
         entry.unanswered -= 1;
+        if let Reply::Failed(
+            Error::NotLeader { .. } | Error::NoQuorum | Error::Unconfirmed { .. },
+        ) = reply
+        {
+            entry.admitted.uncount_call();
+        }
         self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
         entry.has_waited |= !is_retry && reply.ends_a_proposal();
         entry.replies.push((ticket.tag, reply));

@@ -60,6 +60,17 @@ impl GroupMetrics {
     }
 }
 
+/// The metrics page, without the groups whose partitions its reader may not see. All readers share one page.
+pub fn for_reader(page: &[u8], may_see: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+    let group_in = |line| {
+        let labels = str::from_utf8(line).ok().filter(|it| it.starts_with("flotilla_group_"))?;
+        labels.split_once("group=\"")?.1.split('"').next()
+    };
+    let lines = page.split_inclusive(|&byte| byte == b'\n');
+    let lines = lines.filter(|it| group_in(it).is_none_or(|it| may_see(&store::partition_of(it))));
+    Vec::from_iter(lines).concat()
+}
+
 pub async fn keep_up_to_date(front: Arc<Front>) {
     let (metrics, mut client) = (&front.metrics.groups, None);
     let tend = async {

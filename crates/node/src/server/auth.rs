@@ -237,12 +237,16 @@ pub async fn serve_http(
     handshake: &Handshake,
 ) -> io::Result<()> {
     let from = socket.peer_addr().ok().map(|it| it.ip());
+    let own = socket.local_addr()?.ip();
+    let is_local = from.is_some_and(|it| it == own || it.to_canonical().is_loopback());
     let (stream, peer) =
         timeout(OPENING, accept(&security, socket, Port::Http, handshake)).await??;
     let (caller, router) =
         (&Caller::new(security, peer, &stream, from), &TowerToHyperService::new(router));
     let service = service_fn(|mut request: Request<Incoming>| async move {
-        match caller.admit(Need::of_http(request.method(), request.uri().path()), &mut request) {
+        match caller
+            .admit(Need::of_http(request.method(), request.uri().path(), is_local), &mut request)
+        {
             Ok(pass) => {
                 if pass.as_ref().is_some_and(|pass| pass.covers_data(Role::Read)) {
                     handshake.vouch();

@@ -282,9 +282,9 @@ impl Connection {
                 Some(call) => call.watch(body),
                 None => body,
             });
-            let answer = self.routes.call(request).map(|Ok(response)| {
-                audited.into_iter().for_each(|call| call.finish(response.headers()));
-                response
+            let answer = self.routes.call(request).map(|Ok(response)| match audited {
+                Some(call) => call.finish(response),
+                None => response,
             });
             return answer.left_future();
         };

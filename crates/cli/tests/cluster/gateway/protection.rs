@@ -236,3 +236,31 @@ async fn a_type_that_a_browser_could_take_for_html_is_served_as_an_attachment() 
     gateway.send("PUT stream/room", &[header], "<h1>Sign in</h1>").await.is(201);
     assert!(gateway.get("stream/room").await.headers.contains_key("content-disposition"));
 }
+
+#[tokio::test]
+async fn a_gateway_lets_go_of_idle_tokens_connections_and_earns_their_users_no_refusals() {
+    const USERS: usize = 20;
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.secure().await;
+    let mut bearers = Vec::new();
+    for user in 0..USERS {
+        let token = cluster.cert(&format!("token user-{user} --role write --prefix chat")).await;
+        bearers.push(format!("authorization: Bearer {}", token.trim()));
+    }
+    cluster.restart_all();
+    cluster.run("init --shards 1").await.text();
+    let gateway =
+        Gateway::start(&cluster, &format!("--tls-ca {}/ca.crt", cluster.certs().display())).await;
+    let sockets = || {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", cluster.pid(0).as_raw_pid())).unwrap();
+        let targets = files.flat_map(|it| std::fs::read_link(it.ok()?.path()).ok());
+        targets.filter(|it| it.to_string_lossy().starts_with("socket:")).count()
+    };
+    let before = sockets();
+    for bearer in &bearers {
+        gateway.send("PUT key/chat/topic", &[bearer], r#"{"value": 1}"#).await.is(200);
+    }
+    eventually("their connections have gone", async || sockets() < before + USERS / 2).await;
+    gateway.send("GET key/chat/topic", &[&bearers[0]], "").await.is(200);
+    assert_eq!(cluster.run("audit --log refused --json").await.text().trim(), "");
+}

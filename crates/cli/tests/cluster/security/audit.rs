@@ -134,3 +134,33 @@ async fn a_denied_listing_has_a_line() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_admins_drop_is_in_the_log_that_no_tenant_can_fill() {
+    let secured = Secured::start().await;
+    secured.cluster.client().await.drop_partition("bank/1").await.unwrap();
+    let line = json!({ "user": "admin", "action": "drop" });
+    assert!(count(&audit(&secured.cluster, "--log admin").await, line) > 0);
+}
+
+#[tokio::test]
+async fn an_export_that_its_caller_leaves_is_not_recorded_as_ok() {
+    let secured = Secured::start().await;
+    let client = secured.cluster.client().await;
+    for key in 0..12 {
+        let value =
+            Vec::from_iter((0..1 << 19).map(|_| rand::random::<u16>()).flat_map(u16::to_le_bytes));
+        client.put("bank/1", key.to_string(), value).await.unwrap();
+    }
+    let shard = client.routes().shard_of(b"bank/1").0;
+    let leader = secured.cluster.leader_of("bank/1").await;
+    let channel = secured.channel(&secured.cluster.dialer(), leader);
+    let request = v1::ExportRequest { shard };
+    drop(v1::backup_client::BackupClient::new(channel).export(request).await);
+    let exports = async |outcome| {
+        let lines = audit(&secured.cluster, "--log admin").await;
+        count(&lines, json!({ "action": "Backup.Export", "outcome": outcome }))
+    };
+    eventually("it has a line", async || exports("ok").await + exports("unknown").await > 0).await;
+    assert_eq!(exports("ok").await, 0);
+}

@@ -149,3 +149,20 @@ async fn calls_of_groups_and_changes_of_rules_count_toward_their_users_ceiling()
         assert!(taken <= 2 * (began.elapsed().as_secs() + 2), "{taken} of kind {kind}");
     }
 }
+
+#[tokio::test]
+async fn the_metrics_name_a_group_only_to_those_who_may_read_it() {
+    let secured = Secured::start().await;
+    let add = async |line| secured.cluster.run(&format!("user add {line}")).await.text();
+    let (worker, monitor) = (add(WORKER).await, add("monitor --role read --no-data").await);
+    let scraper = add("scraper --role read --prefix flotilla/group/").await;
+    secured.make_group("push", "chat/", "messages").await;
+    secured.make_group("billing", "billing/", "charges").await;
+    let named = async |token: &str| {
+        let page = super::watching::https_get(&secured, token.trim(), "/metrics").await;
+        assert!(page.contains("# EOF"));
+        ["push", "billing"].map(|it| page.contains(&format!("group=\"{it}\"")))
+    };
+    eventually("the node has read them", async || named(&scraper).await == [true, true]).await;
+    assert_eq!([named(&worker).await, named(&monitor).await], [[true, false], [false, false]]);
+}

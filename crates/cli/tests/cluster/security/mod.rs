@@ -2,6 +2,7 @@
 
 mod audit;
 mod changes;
+mod floods;
 mod forwarded;
 mod groups;
 mod listings;

@@ -152,3 +152,36 @@ async fn a_quiet_user_is_answered_within_25_ms_beside_a_flood_of_unary_calls() {
     let p99_ms = flood.and(quiet).and_then(|it| it["write_p99_ms"].as_f64());
     assert!(p99_ms.is_some_and(|it| it <= 25.0), "the quiet user's p99 was {p99_ms:?} ms");
 }
+
+#[tokio::test]
+async fn a_ceiling_counts_a_call_only_at_the_node_that_runs_it() {
+    let secured = Secured::start().await;
+    let leaders = async || {
+        let mut rooms = std::collections::BTreeMap::new();
+        for room in (0..40).map(|it| format!("room-{it}")) {
+            rooms.insert(secured.cluster.leader_of(&room).await, room);
+        }
+        rooms
+    };
+    for attempt in 0.. {
+        let user = secured.add_user(&format!("user-{attempt} --role write --max-rate 10")).await;
+        let (rooms, stub) = (leaders().await, secured.stub(&user, 0));
+        let puts = |count| {
+            let put = |room: &String| v1::PutRequest { partition: room.clone().into(), ..put("") };
+            Vec::from_iter(rooms.values().flat_map(|room| vec![put(room); count]))
+        };
+        // Each node leads nine of these, and the first is sent them all.
+        let call = |put| v1::Call { tag: 0, request: Some(v1::call::Request::Put(put)) };
+        let many = v1::WriteManyRequest { calls: puts(5).into_iter().map(call).collect() };
+        let many = async { stub.clone().write_many(patiently(many)).await.unwrap().into_inner() };
+        let alone = puts(4).into_iter().map(async |it| stub.clone().put(patiently(it)).await);
+        let (many, alone) = tokio::join!(many, join_all(alone));
+        if rooms.len() > 1 && rooms == leaders().await {
+            let has_failed =
+                |it: &&v1::Reply| matches!(it.result, Some(v1::reply::Result::Error(_)));
+            assert_eq!(many.replies.iter().find(has_failed), None);
+            return alone.into_iter().for_each(|it| _ = it.unwrap());
+        }
+        assert!(attempt < 10, "the leaders have not settled");
+    }
+}

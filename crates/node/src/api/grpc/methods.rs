@@ -19,7 +19,9 @@ use tonic::body::Body;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
 use super::framing::{Messages, encode, encode_fields};
+use crate::api::rows::admission::admit_many_writes;
 use crate::api::{Context, Front};
+use crate::os::clock;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -119,7 +121,10 @@ impl Front {
                 Ok(encode(&v1::ReadManyReply { replies: replies.map_err(status_from_error)? }))
             }
             Method::WriteMany => {
-                let ((context, membership), request) = (context?, decode(message)?);
+                let (context, membership) = context?;
+                admit_many_writes(&message, &context.account, clock::until(context.deadline))
+                    .map_err(status_from_error)?;
+                let request = decode(message)?;
                 let reply = Box::pin(self.write_many(&context, &membership, request)).await;
                 Ok(encode(&reply.map_err(status_from_error)?))
             }

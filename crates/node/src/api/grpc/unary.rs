@@ -25,6 +25,16 @@ impl Front {
         // Before any forwarding, since a leader of an earlier release takes this node's word.
         let request = confine(context.pass.as_deref(), request)?;
         crate::audit::note_write(context, &request);
+        self.run_at_leader(context, membership, request).await
+    }
+
+    /// For a request that has been authorised.
+    pub(super) async fn run_at_leader(
+        &self,
+        context: &Context,
+        membership: &Membership,
+        request: Request,
+    ) -> Result<Response, Error> {
         let tokens = membership.map.tokens();
         let first = Call::new(0, request.clone(), tokens);
         // A write may wait here for seconds, and is encoded again for each later attempt.

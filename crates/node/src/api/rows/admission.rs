@@ -114,8 +114,17 @@ pub(super) fn admit_write(
     admit_in_time(account, allowed, || request_id(request))
 }
 
-/// For any write that goes the way of a unary call.
-pub fn admit_in_time(
+/// For a `WriteMany` that has yet to be decoded. It is taken whole if there is room for any of it, since decoding
+/// writes only to refuse them would leave a busy node no time for those that it has taken.
+pub fn admit_many_writes(
+    request: &[u8],
+    account: &Account,
+    timeout: Duration,
+) -> Result<(), Error> {
+    admit_in_time(account, timeout, || shedding::first_request_id(request)).map(drop)
+}
+
+fn admit_in_time(
     account: &Account,
     timeout: Duration,
     id: impl FnOnce() -> Option<RequestId>,
@@ -154,4 +163,26 @@ pub fn refuse_unread(account: &Account, timeout: Duration) -> (&'static Refusal,
 fn count_refusal(account: &Account) {
     account.on_refused_writes();
     refusals::count(Limit::Requests, 1);
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_multiraft::admission::{Admission, Ledger};
+    use flotilla_types::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn many_writes_are_refused_undecoded_once_those_ahead_of_them_would_make_them_late() {
+        let admission = Arc::new(Admission::new(Load { requests: 4096, bytes: 64 << 20 }));
+        let (account, mut ledger) = (admission.open_account(), Ledger::new(admission, NodeId(1)));
+        let admit = |seconds| admit_many_writes(b"", &account, Duration::from_secs(seconds));
+        let queue = account.admit(Load::requests(1000)).unwrap();
+        assert_eq!(admit(1), Ok(()));
+        for _ in 0..5 {
+            ledger.record_wait(&queue, Duration::from_secs(1));
+            ledger.adapt(Duration::from_millis(100), 1.0, None);
+        }
+        assert_eq!([admit(1), admit(60)], [Err(Error::Overloaded(Limit::Requests)), Ok(())]);
+    }
 }

@@ -146,7 +146,12 @@ impl Relayed {
         if let Some(reply) = (count == 0).then(|| mailbox.take_reply()).flatten() {
             let leader = round.membership.as_ref().map(|it| it.node);
             let is_long = reply.answer_bytes() > LONGEST_ANSWER_BYTES;
-            let reply = if is_long { Reply::Failed(Error::NotLeader { leader }) } else { reply };
+            let reply = if is_long {
+                terms.context.account.uncount_call();
+                Reply::Failed(Error::NotLeader { leader })
+            } else {
+                reply
+            };
             let (mut charge, before) = (terms.context.buffers.permit(), self.replies.byte_count());
             self.replies.push(tag, reply);
             charge.resize(Load::bytes(self.replies.byte_count() - before));

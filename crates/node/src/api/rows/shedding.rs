@@ -85,6 +85,12 @@ pub fn request_id(mut write: &[u8]) -> Option<RequestId> {
     })
 }
 
+/// Of the first call of a `WriteManyRequest`, which has its calls in the same field.
+pub fn first_request_id(mut message: &[u8]) -> Option<RequestId> {
+    let (CALL_FIELD, Value::Bytes(call)) = field(&mut message)? else { return None };
+    request_id(outline(call)?.1?)
+}
+
 /// The last of a repeated field counts.
 pub fn set_request_id(write: &mut Vec<u8>, id: RequestId) {
     write.blob(REQUEST_ID_FIELD as u8, &id.0);

@@ -203,10 +203,12 @@ impl Unary {
         };
         self.checksum = crc32fast::hash(request);
         let outcome = match (first, &message) {
-            (Some(node), Some(message)) if node == us => {
+            (Some(node), Some(message))
+                if node == us && round.front.may_count_here(context, self.shard) =>
+            {
                 round.ask_host(message, context, self.deadline(), turn.stream).map(Stage::Here)
             }
-            (Some(node), _) if self.may_relay() => self.relay(node, round, turn),
+            (Some(node), _) if node != us && self.may_relay() => self.relay(node, round, turn),
             _ => {
                 drop(message);
                 return self.search(None, round, turn);
