@@ -173,6 +173,9 @@ func (c *Cluster) Name() string {
 // SetName takes effect for commands that start later.
 func (c *Cluster) SetName(name string) { c.name.Store(name) }
 
+// Dir is where the run leaves its files.
+func (c *Cluster) Dir() string { return c.options.Dir }
+
 // Recover runs `flotilla recover`, and gives later commands the name that it prints.
 func (c *Cluster) Recover(flags ...string) error { return c.rename("recover", flags...) }
 
@@ -180,7 +183,7 @@ func (c *Cluster) Recover(flags ...string) error { return c.rename("recover", fl
 func (c *Cluster) Promote() error { return c.rename("promote") }
 
 func (c *Cluster) rename(command string, flags ...string) error {
-	said, err := c.Command(append([]string{command, "--accept-data-loss", "--json"}, flags...)...)
+	said, err := c.Command(append([]string{command, "--accept-data-loss", "--json", "--save-to", c.Dir()}, flags...)...)
 	if err != nil {
 		return err
 	}

@@ -60,10 +60,18 @@ func promoteAndFailBack(t *turn) {
 	t.kill(home...)
 	t.Cluster.Members = far
 	t.note(harm, "promoting %v", far)
+	t.promote(far)
+	resume()
+	t.failBack(home, far)
+}
+
+func (t *turn) promote(far []*cluster.Node) {
 	t.await("promote to succeed", func() string { return complaint(t.Cluster.Promote()) })
 	t.useName(t.Cluster.Name())
 	t.must(t.Load.Refresh(far[0].Addr))
-	resume()
+}
+
+func (t *turn) failBack(home, far []*cluster.Node) {
 	t.excuseAll()
 	t.maybeCrashSomeone()
 

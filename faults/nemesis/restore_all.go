@@ -117,7 +117,7 @@ func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool, 
 			return ""
 		}
 		if time.Since(ran) > 5*time.Second {
-			said, err := t.Cluster.Command(append([]string{"recover", "--accept-data-loss"}, flags...)...)
+			said, err := t.Cluster.Command(append([]string{"recover", "--accept-data-loss", "--save-to", t.Cluster.Dir()}, flags...)...)
 			t.note(harm, "recover said %.600q (error: %v)", strings.TrimSpace(said), err)
 			if ran.IsZero() && t.coin() { // While the chosen copies are the only ones.
 				node := oneOf(t, t.Cluster.Members...)
