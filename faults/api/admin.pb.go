@@ -839,8 +839,10 @@ type Safeguards struct {
 	DiskNeverRestored bool `protobuf:"varint,4,opt,name=disk_never_restored,json=diskNeverRestored,proto3" json:"disk_never_restored,omitempty"`
 	// After a reboot, its shards would wait if one of their other nodes were away.
 	WaitsAfterReboot bool `protobuf:"varint,5,opt,name=waits_after_reboot,json=waitsAfterReboot,proto3" json:"waits_after_reboot,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its log ended in part of a write, and no safeguard shows that this was never acknowledged. A vouch gives it up.
+	TornLog       bool `protobuf:"varint,6,opt,name=torn_log,json=tornLog,proto3" json:"torn_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Safeguards) Reset() {
@@ -904,6 +906,13 @@ func (x *Safeguards) GetDiskNeverRestored() bool {
 func (x *Safeguards) GetWaitsAfterReboot() bool {
 	if x != nil {
 		return x.WaitsAfterReboot
+	}
+	return false
+}
+
+func (x *Safeguards) GetTornLog() bool {
+	if x != nil {
+		return x.TornLog
 	}
 	return false
 }
@@ -1161,12 +1170,13 @@ func (x *Racks) GetNames() []string {
 type Standby struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Racks []string               `protobuf:"bytes,1,rep,name=racks,proto3" json:"racks,omitempty"`
-	// Shards whose copy there is missing, or is over 5 s behind. `flotilla promote` refuses them unless they are named.
+	// Shards whose copy there is missing, or is over 5 s behind, and those that may be, since no leader has answered.
 	ShardsBehind uint32 `protobuf:"varint,2,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
-	// The longest that any shard's copy there has been behind, as far as the leaders that answered have seen.
-	LagMs uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The longest that any shard's copy there has been behind, as the leaders have seen. Unset if some shard's has not
+	// answered, or has never seen its copy current.
+	LagMs *uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// The far nodes' own bound on that, which is what `flotilla promote` would print. It is a few seconds while all is well.
-	// Unset if one that answered cannot say.
+	// Unset if one of them has not answered, or cannot say.
 	OldestCopyMs  *uint64 `protobuf:"varint,4,opt,name=oldest_copy_ms,json=oldestCopyMs,proto3,oneof" json:"oldest_copy_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1217,8 +1227,8 @@ func (x *Standby) GetShardsBehind() uint32 {
 }
 
 func (x *Standby) GetLagMs() uint64 {
-	if x != nil {
-		return x.LagMs
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
 	}
 	return 0
 }
@@ -2966,14 +2976,15 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x06weight\x18\xaa\x01 \x01(\x01R\x06weight\x12#\n" +
 	"\rabout_to_stop\x18\x97\x01 \x01(\bR\vaboutToStopB\x14\n" +
 	"\x12_purged_through_msB\r\n" +
-	"\v_other_name\"\xc4\x01\n" +
+	"\v_other_name\"\xdf\x01\n" +
 	"\n" +
 	"Safeguards\x12!\n" +
 	"\fmemory_stamp\x18\x01 \x01(\bR\vmemoryStamp\x12\x1b\n" +
 	"\tstamp_dir\x18\x02 \x01(\bR\bstampDir\x12\x18\n" +
 	"\avmclock\x18\x03 \x01(\bR\avmclock\x12.\n" +
 	"\x13disk_never_restored\x18\x04 \x01(\bR\x11diskNeverRestored\x12,\n" +
-	"\x12waits_after_reboot\x18\x05 \x01(\bR\x10waitsAfterReboot\"K\n" +
+	"\x12waits_after_reboot\x18\x05 \x01(\bR\x10waitsAfterReboot\x12\x19\n" +
+	"\btorn_log\x18\x06 \x01(\bR\atornLog\"K\n" +
 	"\vHoldRequest\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1b\n" +
@@ -2988,12 +2999,13 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\tchange_id\x18\x03 \x01(\x06R\bchangeId\"\x0e\n" +
 	"\fReleaseReply\"\x1d\n" +
 	"\x05Racks\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xa9\x01\n" +
 	"\aStandby\x12\x14\n" +
 	"\x05racks\x18\x01 \x03(\tR\x05racks\x12#\n" +
-	"\rshards_behind\x18\x02 \x01(\rR\fshardsBehind\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\x04R\x05lagMs\x12)\n" +
-	"\x0eoldest_copy_ms\x18\x04 \x01(\x04H\x00R\foldestCopyMs\x88\x01\x01B\x11\n" +
+	"\rshards_behind\x18\x02 \x01(\rR\fshardsBehind\x12\x1a\n" +
+	"\x06lag_ms\x18\x03 \x01(\x04H\x00R\x05lagMs\x88\x01\x01\x12)\n" +
+	"\x0eoldest_copy_ms\x18\x04 \x01(\x04H\x01R\foldestCopyMs\x88\x01\x01B\t\n" +
+	"\a_lag_msB\x11\n" +
 	"\x0f_oldest_copy_ms\"\xc9\x01\n" +
 	"\x0fSetRacksRequest\x128\n" +
 	"\x05ranks\x18\x01 \x01(\v2\".flotilla.v1.SetRacksRequest.RanksR\x05ranks\x12,\n" +

@@ -6,7 +6,7 @@ import { addressOf, bytes, clock, cores, counted, exact, html, link, millis, rou
 import { build, condition, limitsOf, spoken } from "./node.js";
 import { refreshPanel } from "./panel.js";
 import { refreshPartitions } from "./partitions.js";
-import { leaderless, refusals } from "./refusals.js";
+import { holdUps, refusals, refusingShards } from "./refusals.js";
 import { refreshSlow } from "./slow.js";
 
 // With more nodes than this, each is a shaded tile instead of a card.
@@ -63,7 +63,7 @@ function announce(tone, text) {
 }
 
 function drawHeader() {
-  const { cluster, shards, leaderless, under_replicated, moving, directory_leader } = state.status;
+  const { cluster, shards, leaderless, under_replicated, moving, directory_leader, standby } = state.status;
   const down = state.trend.at(-1).nodes_down;
   const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled || node.disk_damaged).length;
   const overdue = state.status.nodes.filter((node) => node.purge_overdue_ms).length;
@@ -75,13 +75,14 @@ function drawHeader() {
     refusing && `${counted(refusing, "node")} overloaded`,
     overdue && `${counted(overdue, "node")} late in purging removed data`,
     !leaderless && under_replicated && `${counted(under_replicated, "shard")} under-replicated`,
+    standby?.shards_behind && `the standby region ${leaderless ? "may be" : "is"} behind with ${counted(standby.shards_behind, "shard")}`,
     directory_leader == null && "the directory has no leader",
   ].filter(Boolean);
   const mayBeCutOff = 2 * state.status.nodes.filter((node) => node.up).length <= state.status.nodes.length;
   const proviso = mayBeCutOff ? ` as far as node ${state.surveyor} can see, but it may be cut off: run flotilla status` : "";
-  const serving = leaderless ? `${counted(leaderless, "shard")} not serving${proviso}` : "All shards serving";
-  const remarks = [serving, ...troubles, moving && `${exact(moving)} moving`].filter(Boolean);
-  announce(leaderless ? "bad" : troubles.length ? "warn" : "good", remarks.join(" · "));
+  const outages = [leaderless && `${counted(leaderless, "shard")} not serving${proviso}`, ...holdUps(state).map((it) => it.meaning)].filter(Boolean);
+  const remarks = [...(outages.length ? outages : ["All shards serving"]), ...troubles, moving && `${exact(moving)} moving`].filter(Boolean);
+  announce(outages.length ? "bad" : troubles.length ? "warn" : "good", remarks.join(" · "));
   const { purged_through_ms } = state.status;
   const purged = purged_through_ms ? ` · purged up to ${new Date(purged_through_ms).toLocaleString()}` : "";
   const builds = [...new Set(state.status.nodes.filter((node) => node.up).map(build))];
@@ -106,17 +107,27 @@ function waitsAmong(all) {
   return [...[false, true].flatMap((isRestored) => [advise(isRestored, false), advise(isRestored, true)]), ...alone];
 }
 
+// What is added up over the nodes leaves out those that have given no figures.
+function among(hasFigures) {
+  const count = [...nodes.values()].filter(hasFigures).length;
+  return count && count < nodes.size ? `on ${count} of ${nodes.size} nodes` : "";
+}
+
+const amongAnswering = () => among((node) => node.up);
+const amongMeasured = () => among((node) => node.rates);
+
 function drawCharts() {
-  show("throughput", chart(state, "Throughput", rough, [
+  const totalled = (title) => [title, html("small", {}, amongMeasured())];
+  show("throughput", chart(state, totalled("Throughput"), rough, [
     { name: "writes/s", tone: "first", value: (point) => point.writes?.per_s },
     { name: "reads/s", tone: "second", value: (point) => point.reads?.per_s },
   ]));
-  show("latency", chart(state, "Latency in the leaders", millis, [
+  show("latency", chart(state, totalled("Latency in the leaders"), millis, [
     { name: "write p99", tone: "third", value: (point) => point.writes?.p99_ms },
     { name: "write p50", tone: "first", value: (point) => point.writes?.p50_ms },
     { name: "read p99", tone: "second", value: (point) => point.reads?.p99_ms },
   ]));
-  show("failures", chart(state, "Failed calls", rough, [
+  show("failures", chart(state, totalled("Failed calls"), rough, [
     { name: "failed/s", tone: "bad", value: (point) => point.failed_per_s },
     { name: "refused as overloaded/s", tone: "warn", value: (point) => point.refused_per_s },
   ]));
@@ -209,11 +220,11 @@ function drawShards() {
   const hot = state.hottest.map(([shard, load]) =>
     html("li", {}, name(shard), chips(shard),
       html("i", { class: "bar", share: load / state.hottest[0][1] }), html("b", {}, rough(load))));
-  list("hottest", "Hot shards", "requests/s", hot, "No shard is in use.");
+  list("hottest", "Hot shards", `requests/s ${amongAnswering()}`, hot, "No shard is in use.");
 }
 
 function drawRefusals() {
-  list("refusals", "Refused work", "", [...leaderless(state), ...refusals(state, [...nodes.values()])], "No work is being refused.");
+  list("refusals", "Refused work", amongMeasured(), [...refusingShards(state), ...refusals(state, [...nodes.values()])], "No work is being refused.");
 }
 
 // The most that each node has had left to fetch, against which its progress is drawn.
@@ -228,7 +239,7 @@ function drawCatchUp() {
       html("i", { class: "bar", share: 1 - it.bytes_left / backlogs.get(id) }),
       html("b", {}, it.seconds_left == null ? "waiting" : it.bytes_left ? `${exact(it.seconds_left)} s` : ""),
       html("small", {}, `${counted(it.shards_left, "shard")}${it.bytes_left ? ` and ${bytes(it.bytes_left)}` : ""} left, at ${bytes(it.bytes_per_s)}/s`)));
-  list("catch-up", "Catching up", behind.length ? counted(behind.length, "node") : "", rows, "No node is catching up.");
+  list("catch-up", "Catching up", behind.length ? counted(behind.length, "node") : amongAnswering(), rows, "No node is catching up.");
 }
 
 function nameNodes(ids) {

@@ -1,4 +1,4 @@
-// Why work is refused: shards that have no leader, full disks, and the limits that nodes have reached.
+// Why work is refused: shards that have no leader or cannot use it, full disks, and the limits that nodes have reached.
 
 import { counted, html, link, rough } from "./draw.js";
 
@@ -19,9 +19,17 @@ export function refusals(state, nodes) {
   ].filter(Boolean);
 }
 
-export function leaderless({ status }) {
-  const meaning = `${counted(status.leaderless, "shard")} without a leader, which takes a majority of the replicas`;
-  return status.leaderless ? [row("no leader", "", meaning)] : [];
+// Why shards that have a leader do not serve.
+export function holdUps({ status: { restoring, stalls } }) {
+  const restore = { name: "restoring", meaning: `${counted(restoring, "shard")} not serving until flotilla restore has finished` };
+  const stalled = Object.entries(stalls).sort().map(([stall, shards]) => ({ name: "stalled", meaning: `${counted(shards, "shard")} waiting for ${stall}` }));
+  return restoring ? [restore, ...stalled] : stalled;
+}
+
+export function refusingShards(state) {
+  const { leaderless } = state.status;
+  const unled = { name: "no leader", meaning: `${counted(leaderless, "shard")} without a leader, which takes a majority of the replicas` };
+  return [...(leaderless ? [unled] : []), ...holdUps(state)].map(({ name, meaning }) => row(name, "", meaning));
 }
 
 function reason(name, rate, meaning, nodes) {

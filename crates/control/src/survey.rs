@@ -254,7 +254,7 @@ impl Survey {
             stalls: tally(self.reports.values().flat_map(|it| it.stalls.clone())),
             held_for_ms: hold::time_left(map, WallTime::now()).map(|it| it.as_millis() as u64),
             ranks: map.preferences().ranks.iter().map(racks::to_wire).collect(),
-            standby: self.standby(map),
+            standby: self.standby(map, &leaders),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
             restoring: self
@@ -270,14 +270,23 @@ impl Survey {
         }
     }
 
-    /// The map may have yet to hear from the leaders, and they may not all have answered.
-    fn standby(&self, map: &ClusterMap) -> Option<v1::Standby> {
+    /// The map may have yet to hear from the leaders. A shard whose leader has not answered may be behind by any time.
+    fn standby(
+        &self,
+        map: &ClusterMap,
+        leaders: &BTreeMap<ShardId, NodeId>,
+    ) -> Option<v1::Standby> {
         let racks = Vec::from_iter(map.preferences().standby.iter().cloned());
-        let by_map = map.shards().filter(|&it| map.lacks_far_copy(it)).count() as u32;
+        let (heard, unheard): (Vec<_>, Vec<_>) =
+            map.shards().partition(|it| leaders.contains_key(it));
+        let by_map = heard.iter().filter(|&&it| map.lacks_far_copy(it)).count() as u32;
         let by_leaders =
             self.reports.values().map(|it| it.standbys_behind).fold(0, u32::saturating_add);
-        let lag_ms = self.reports.values().map(|it| it.standby_lag_ms).max().unwrap_or(0);
-        let shards_behind = by_map.max(by_leaders).min(map.shard_count());
+        let shards_behind =
+            by_map.max(by_leaders).saturating_add(unheard.len() as u32).min(map.shard_count());
+        let is_known =
+            unheard.is_empty() && !self.reports.values().any(|it| it.is_standby_lag_unknown);
+        let lag_ms = self.reports.values().map(|it| it.standby_lag_ms).max().filter(|_| is_known);
         let oldest_copy_ms =
             self.oldest_far_copy(map, &BTreeSet::new()).map(|it| it.as_millis() as u64);
         (!racks.is_empty()).then_some(v1::Standby { racks, shards_behind, lag_ms, oldest_copy_ms })
@@ -404,6 +413,7 @@ pub(crate) async fn own_report<L: LocalNode>(
         incarnation: Some(node.incarnation.0),
         standbys_behind: report.standbys.behind,
         standby_lag_ms: report.standbys.lag.as_millis() as u64,
+        is_standby_lag_unknown: report.standbys.is_lag_unknown,
         alone_for_ms: oldest_copy.map(|it| it.as_millis() as u64),
         release: node.settings.build.release.into(),
         commit: node.settings.build.commit.into(),
@@ -567,6 +577,21 @@ mod tests {
         };
         let directory = ShardId::DIRECTORY.0;
         assert_eq!([vec![], vec![directory], vec![0, 1, directory]].map(count), [0, 1, 2]);
+    }
+
+    #[test]
+    fn the_oldest_far_copy_is_of_unknown_age_while_a_far_node_that_is_not_lost_is_silent() {
+        let mut map = crate::fixtures::map(1, 5);
+        let standbys = map.shards().zip([5].into_iter().chain([4; 99]).map(|it| Some(NodeId(it))));
+        let standbys = standbys.collect();
+        map.apply(&flotilla_placement::Delta { standbys, ..map.next_delta() }).unwrap();
+        // Its clocks have stood still for a minute.
+        let clock_ms = WallTime::now().0 - 60_000;
+        let report = wire::NodeReport { alone_for_ms: Some(3000), clock_ms, ..Default::default() };
+        let survey = Survey { reports: [(NodeId(4), report)].into() };
+        assert_eq!(survey.oldest_far_copy(&map, &BTreeSet::new()), None);
+        let age = survey.oldest_far_copy(&map, &[NodeId(5)].into());
+        assert!(age >= Some(Duration::from_secs(63)), "{age:?}");
     }
 
     #[test]

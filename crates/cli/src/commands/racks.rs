@@ -113,12 +113,27 @@ fn standby_in_words(racks: &[String]) -> String {
 /// For `status`.
 pub fn summary(status: &ClusterStatus) -> String {
     let ranks = (!status.ranks.is_empty()).then(|| format!("\n{}", ranks_in_words(&status.ranks)));
-    let standby = status.standby.as_ref().map(|Standby { racks, shards_behind, lag_ms, .. }| {
-        let lag = humantime::format_duration(Duration::from_millis(*lag_ms));
+    let standby = status.standby.as_ref().map(|standby @ Standby { racks, .. }| {
         let is_silent = status.nodes.iter().any(|node| racks.contains(&node.rack) && !node.up);
         let cost = "\nwhile a node there is down or cut off, the others keep more log for it, and no purge ends";
         let cost = if is_silent { cost } else { "" };
-        format!("\n{}: {shards_behind} shards are behind, and the longest lag is {lag}{cost}", standby_in_words(racks))
+        format!("\n{}: {}{cost}", standby_in_words(racks), lag_in_words(standby, status))
     });
     ranks.into_iter().chain(standby).collect()
+}
+
+fn lag_in_words(standby: &Standby, status: &ClusterStatus) -> String {
+    let time = |ms| humantime::format_duration(Duration::from_millis(ms));
+    let shards = standby.shards_behind;
+    let are = match status.leaderless > 0 || status.directory_leader.is_none() {
+        true => "are behind or have no leader to ask",
+        false => "are behind",
+    };
+    // Release 0.4 sends no lag if it is 0.
+    let lag = match (standby.lag_ms.or((shards == 0).then_some(0)), standby.oldest_copy_ms) {
+        (Some(ms), _) => format!("the longest lag is {}", time(ms)),
+        (None, Some(ms)) => format!("the longest lag is at most {}", time(ms)),
+        (None, None) => "the lag is not known, and may be of any length".into(),
+    };
+    format!("{shards} shards {are}, and {lag}")
 }

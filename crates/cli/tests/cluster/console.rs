@@ -1,11 +1,11 @@
 //! The console, in a real browser.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use flotilla_control::{Overview, ShardSummary};
 use flotilla_proto::internal::v1::Activity;
-use flotilla_proto::v1::{CatchUp, ClusterStatus, NodeStatus};
+use flotilla_proto::v1::{CatchUp, ClusterStatus, NodeStatus, Standby};
 use flotilla_types::NodeId;
 
 use crate::harness::{Browser, Cluster, Load, eventually};
@@ -114,6 +114,7 @@ async fn three_hundred_nodes_fit_on_one_screen() {
     page.await_text("#latency .figures b", " ms").await;
     page.screenshot("console-300-nodes").await;
     page.await_text("#verdict.bad", "1 shard not serving · 2 nodes down").await;
+    page.await_text("#throughput h2", "on 298 of 300 nodes").await;
     page.await_text("#catch-up", "212 shards and 3 GiB left, at 96 MiB/s").await;
     assert_eq!(page.texts(".rack").await.len(), 10);
     assert_eq!(page.texts(".node.bad").await, ["41", "186"]);
@@ -133,6 +134,35 @@ async fn three_hundred_nodes_fit_on_one_screen() {
     page.await_text("#slow td", "305 ms").await;
     assert_eq!(page.texts("#failures .figures b").await, ["20", "300"]);
     page.assert_no_complaints();
+    page.close().await;
+}
+
+#[tokio::test]
+async fn shards_that_have_a_leader_but_refuse_calls_are_not_said_to_serve() {
+    let status = Arc::new(Mutex::new(ClusterStatus::default()));
+    let shown = status.clone();
+    let survey = move || {
+        let status = shown.lock().unwrap().clone();
+        std::future::ready(Some(Overview { status, ..Overview::default() }))
+    };
+    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", socket.local_addr().unwrap());
+    tokio::spawn(axum::serve(socket, flotilla_console::router(survey)).into_future());
+
+    let nodes = vec![NodeStatus { id: 1, state: "active".into(), up: true, ..Default::default() }];
+    let well = ClusterStatus { shards: 4, directory_leader: Some(1), nodes, ..Default::default() };
+    let stalls = [("node 1 to have room".into(), 2)].into();
+    let standby = Some(Standby { shards_behind: 3, ..Default::default() });
+    let mut page = Browser::open(&url).await;
+    for (now, selector, text) in [
+        (well.clone(), "#verdict.good", "All shards serving"),
+        (ClusterStatus { restoring: 4, ..well.clone() }, "#verdict.bad", "4 shards not serving"),
+        (ClusterStatus { stalls, ..well.clone() }, "#verdict.bad", "2 shards waiting for node 1"),
+        (ClusterStatus { standby, ..well }, "#verdict.warn", "is behind with 3 shards"),
+    ] {
+        *status.lock().unwrap() = now;
+        page.await_text(selector, text).await;
+    }
     page.close().await;
 }
 

@@ -171,7 +171,7 @@ async fn a_far_region_that_is_away_is_shown_as_behind_and_holds_up_nothing_but_a
     let load = Load::start(&cluster, 200).await;
     eventually("the lag shows", async || {
         let standby = cluster.status().await.standby.unwrap();
-        standby.lag_ms > 5000 && standby.shards_behind > 0
+        standby.lag_ms > Some(5000) && standby.shards_behind > 0
     })
     .await;
     let mut behind = 0;
@@ -194,6 +194,35 @@ async fn a_far_region_that_is_away_is_shown_as_behind_and_holds_up_nothing_but_a
     lose_home_once_all_has_arrived(&mut cluster).await;
     cluster.run("promote --accept-data-loss").await.text();
     known.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn status_does_not_take_a_lag_that_nobody_knows_for_a_short_one() {
+    let mut cluster = with_standby("").await;
+    await_known_ages(&cluster).await;
+    cluster.kill(HOME);
+    let standby = cluster.status().await.standby.unwrap();
+    assert_eq!((standby.shards_behind, standby.lag_ms), (SHARDS, None));
+    let said = cluster.run("status").await.text();
+    let doubt = "8 shards are behind or have no leader to ask, and the longest lag is at most";
+    assert!(said.contains(doubt), "{said}");
+
+    // New leaders cannot tell for how long the copies have lacked anything.
+    cluster.kill(FAR);
+    HOME.for_each(|node| cluster.restart(node));
+    eventually("the leaders find them behind", async || {
+        let status = cluster.status().await;
+        let is_led = status.leaderless == 0 && status.directory_leader.is_some();
+        is_led && status.standby.unwrap().shards_behind == SHARDS
+    })
+    .await;
+    assert_eq!(cluster.status().await.standby.unwrap().lag_ms, None);
+    assert!(cluster.run("status").await.text().contains("may be of any length"));
+    let leader = cluster.leader_of("lobby").await;
+    eventually("so does the metric", async || {
+        cluster.gauge(leader, "flotilla_standby_lag_milliseconds").await == f64::INFINITY
+    })
+    .await;
 }
 
 #[tokio::test]

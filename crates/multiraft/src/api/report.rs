@@ -170,6 +170,8 @@ pub struct Report {
 pub struct StandbyReport {
     /// The longest that any has been behind.
     pub lag: Duration,
+    /// Some copy is behind, and has been since before its leader began. `lag` is then only the least that it can be.
+    pub is_lag_unknown: bool,
     /// How many are missing or well behind.
     pub behind: u32,
     /// What the map has yet to record.

@@ -115,7 +115,8 @@ impl Exporter {
         let hottest = report.loads.iter().map(|&(_, load)| load).max().unwrap_or(0);
         out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down, stopped or catching up", report.under_replicated.len() as u64)?;
         out.gauge("flotilla_standbys_behind", "Shards led here whose copy in the standby region is missing, or over 5 s behind", report.standbys.behind.into())?;
-        out.gauge("flotilla_standby_lag_milliseconds", "The longest that such a copy has been behind", report.standbys.lag.as_millis() as u64)?;
+        let lag_ms = if report.standbys.is_lag_unknown { f64::INFINITY } else { report.standbys.lag.as_millis() as f64 };
+        out.add("flotilla_standby_lag_milliseconds", "The longest that such a copy has been behind, or infinity if one has been since before it was led here", &ConstGauge::new(lag_ms))?;
         out.gauge("flotilla_hottest_shard_requests_per_second", "The load of the busiest shard led here", hottest)
     }
 

@@ -124,7 +124,9 @@ pub fn add_to_report(group: Group, lead: &Leadership, env: &Env, report: &mut Re
     let current_at = copy.and_then(|copy| lead.far_lag.current_at(copy, group, env));
     standbys.ages.extend(current_at.map(|at| (group.shard, env.now - at)));
     standbys.lag = standbys.lag.max(lag);
-    standbys.behind += u32::from(is_behind || was_behind && !has_caught_up);
+    let counts_as_behind = is_behind || was_behind && !has_caught_up;
+    standbys.behind += u32::from(counts_as_behind);
+    standbys.is_lag_unknown |= counts_as_behind && current_at.or(lead.far_lag.current_at).is_none();
     standbys.fell_behind.extend((is_behind && !was_behind).then_some(group.shard));
     let is_news = has_caught_up && was_behind && map.standby(group.shard).is_some();
     standbys.caught_up.extend(is_news.then_some(group.shard));
