@@ -294,6 +294,34 @@ async fn a_snapshot_that_is_salvaged_whole_counts_whatever_was_set_aside_long_ag
 }
 
 #[tokio::test]
+async fn a_snapshot_of_a_disk_that_had_been_found_old_proves_nothing() {
+    // A peer has convicted it, or only its own stamp in memory has shown that it went back.
+    for is_convicted in [true, false] {
+        let mut cluster = found_and_write(3, 1).await;
+        cluster.stop(1).await;
+        cluster.shell("cp -a node-1 early").await;
+        cluster.restart(1);
+        cluster.await_whole().await;
+        cluster.stop(2).await;
+        cluster.run("put lobby late write").await.text();
+        cluster.kill(0..2);
+        cluster.shell("rm -r node-1 node-1.log; mv early node-1").await;
+        if is_convicted {
+            cluster.shell(CONDEMN).await;
+        }
+        cluster.restart(1);
+        eventually("it runs", async || cluster.log_text(1).contains("recovered")).await;
+
+        // The disks as they are now are the set, which lacks the first.
+        cluster.cut_power([1]);
+        cluster.empty_tmpfs(2);
+        cluster.wipe(0);
+        cluster.restart_all();
+        assert_is_refused(&cluster).await;
+    }
+}
+
+#[tokio::test]
 async fn a_set_that_release_approves_is_whole_though_disks_were_replaced_while_it_was_taken() {
     let mut cluster = found_and_write(3, 1).await;
     let ticket = cluster.run("hold").await.text();

@@ -349,7 +349,7 @@ fn reincarnate(
     }
     let has_set_aside = set_aside::exists(&**disk)?;
     if let Some(last) = last.filter(|it| reach.is_some_and(|reach| it.is_all_kept(reach))) {
-        custody.note_old_copy_of(last.incarnation)?;
+        custody.note_old_copy_of(last.incarnation);
     }
     tracing::warn!(
         set_aside = has_set_aside,
