@@ -64,6 +64,7 @@ pub use replica::stall::Stall;
 pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use storage::salvage::{SalvageError, salvage};
 pub use storage::stored_log::StoredLog;
+pub use storage::stranded::{Stranded, read_stranded};
 pub use storage::unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
 pub use supervisor::Supervisor;
 pub use supervisor::pressure::{Pressure, Storage};

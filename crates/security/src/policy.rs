@@ -51,7 +51,7 @@ impl Need {
                 "flotilla.internal.v1.Control",
                 "Probe" | "Recall" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards"
                 | "Rescue" | "PromiseRecovery" | "Submit" | "CheckStoppable" | "Vouch"
-                | "BeginRestore" | "ProposeMaxAges" | "ReadEntries",
+                | "BeginRestore" | "ProposeMaxAges" | "ReadEntries" | "ReadSetAside",
             ) => Role::Admin,
             _ => Role::Node,
         })

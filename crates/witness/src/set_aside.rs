@@ -44,6 +44,13 @@ pub fn put_for_good(disk: &dyn Disk, name: &str) -> io::Result<()> {
     put(disk, name)
 }
 
+/// The paths of all that once had `name`.
+pub fn paths_of(disk: &dyn Disk, name: &str) -> io::Result<Vec<String>> {
+    let all = if exists(disk)? { disk.list(DIRECTORY)? } else { Vec::new() };
+    let named = all.iter().filter(|it| it.split_once('-').is_some_and(|it| it.1 == name));
+    Ok(named.map(|it| format!("{DIRECTORY}/{it}")).collect())
+}
+
 /// From now on [`clear`] deletes nothing, if anything has been set aside.
 pub fn keep(disk: &dyn Disk) -> io::Result<()> {
     if exists(disk)? {

@@ -334,7 +334,8 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
     for node in recovery.unreadable.iter().filter(|_| !recovery.rescues.is_empty()) {
         writeln!(
             text,
-            "node {node} has files that could not be read: they are not used, and stay in its set-aside/"
+            "node {node} has files that could not be read: they are not used, and stay in its set-aside/. Any \
+             later writes that can be read in them are saved in a file"
         )?;
     }
     Ok(())

@@ -76,7 +76,9 @@ impl Files {
         };
         let mut file = File::options().append(true).open(&saved.path)?;
         file.write_all(&text).and_then(|()| file.sync_all())?;
-        (saved.writes, saved.last_index) = (saved.writes + indexes.len(), last_index);
+        saved.writes += indexes.len();
+        saved.first_index = saved.first_index.min(first_index);
+        saved.last_index = saved.last_index.max(last_index);
         Ok(())
     }
 }

@@ -154,7 +154,7 @@ async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal
     assert!(whole > 0, "every shard stopped at the damage");
 }
 
-/// Writes past the damage cannot be applied without the one in it, unless a checkpoint has saved them.
+/// Writes past the damage cannot be applied without the one in it, so they are saved in a file.
 #[tokio::test]
 async fn the_last_copy_keeps_an_unbroken_history_up_to_the_damage_in_its_wal_and_says_so() {
     let mut cluster = Cluster::with_config("checkpoint_interval = '1h'").await;
@@ -175,6 +175,12 @@ async fn the_last_copy_keeps_an_unbroken_history_up_to_the_damage_in_its_wal_and
     assert!(report.contains("node 1 has files that could not be read"), "{report}");
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "before-the-damage");
     cluster.run("get lobby later").await.fails(3, "no such key");
+    let (_, file) = report.split_once("they are saved in ").expect(&report);
+    let saved = fs::read_to_string(file.lines().next().unwrap()).unwrap();
+    let [line] = Vec::from_iter(saved.lines())[..] else { panic!("not one write: {saved}") };
+    let steps =
+        serde_json::json!([{ "step": "put", "name": "later", "value": "after-the-damage" }]);
+    assert_eq!(serde_json::from_str::<serde_json::Value>(line).unwrap()["steps"], steps);
 }
 
 #[tokio::test]

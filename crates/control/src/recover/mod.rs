@@ -19,6 +19,7 @@ mod holders;
 mod loans;
 mod lost_nodes;
 mod rescue;
+mod set_aside;
 #[cfg(test)]
 mod tests;
 mod unapplied;
@@ -41,6 +42,7 @@ use self::discovery::{best_informed, newest_map};
 pub use self::error::RecoverError;
 pub use self::gaps::{Gap, GapError, Gaps};
 use self::lost_nodes::{check_lost, check_silent};
+pub(crate) use self::set_aside::{SetAsideParts, read_set_aside};
 use self::unapplied::Unsaved;
 pub use self::unapplied::{Keeper, Unapplied};
 use crate::ballot::{Ballot, outbid};

@@ -20,7 +20,7 @@ use crate::dial::{Client, call};
 use crate::survey::Survey;
 use crate::{names, wire};
 
-/// Consecutive entries of one replica.
+/// Entries of one shard that one node holds.
 pub struct Unapplied {
     pub shard: ShardId,
     pub node: NodeId,
@@ -31,7 +31,7 @@ pub struct Unapplied {
 }
 
 pub trait Keeper: Debug + Send + Sync {
-    /// Is given each replica's entries in order, and returns once they are durable.
+    /// Is given each log's entries in order, and returns once they are durable.
     fn keep(&self, entries: Unapplied) -> io::Result<()>;
 }
 
@@ -47,13 +47,16 @@ impl Recovery {
         patience: Duration,
     ) -> Result<Unsaved, Status> {
         let short = |it: &&Rescue| Some((it.shard, it.node, it.survivor?.passed_over?));
-        let short = rescues.iter().filter(|it| it.shard != ShardId::DIRECTORY).filter_map(short);
-        let (short, mut unsaved) = (Vec::from_iter(short), Unsaved::new());
-        let Some(keeper) = self.keeper.as_deref().filter(|_| !short.is_empty()) else {
+        let rescues =
+            Vec::from_iter(rescues.iter().copied().filter(|it| it.shard != ShardId::DIRECTORY));
+        let (short, mut unsaved) =
+            (Vec::from_iter(rescues.iter().filter_map(short)), Unsaved::new());
+        let may_drop_any = !short.is_empty() || !rescues.is_empty() && !self.unreadable.is_empty();
+        let Some(keeper) = self.keeper.as_deref().filter(|_| may_drop_any) else {
             return Ok(unsaved);
         };
         let survey = Survey::take(&self.dialer, map).await;
-        let shards = short.iter().map(|it| it.0).collect();
+        let shards = rescues.iter().map(|it| it.shard).collect();
         let (remains, _) = find_replicas(&self.dialer, map, &survey, shards).await?;
         for (shard, node, passed_over) in short {
             let remains = &remains[&shard];
@@ -68,6 +71,12 @@ impl Recovery {
                 {
                     unsaved.insert(shard, (holder.node, why));
                 }
+            }
+        }
+        for &node in &self.unreadable {
+            let saved = self.save_set_aside(keeper, (map, node), &rescues, &remains, patience);
+            if let Err(why) = saved.await {
+                unsaved.extend(rescues.iter().map(|it| (it.shard, (node, why.clone()))));
             }
         }
         Ok(unsaved)
@@ -96,11 +105,15 @@ impl Recovery {
                 Err(it) if it.code() == Code::Unavailable && advanced_at.elapsed() < patience => {
                     sleep(RETRY_PAUSE).await
                 }
-                Err(it) if it.code() == Code::Unimplemented => {
-                    return Err("it needs an upgrade".into());
-                }
-                Err(status) => return Err(status.message().into()),
+                Err(status) => return Err(in_words(status)),
             }
         }
+    }
+}
+
+pub(super) fn in_words(status: Status) -> String {
+    match status.code() {
+        Code::Unimplemented => "it needs an upgrade".into(),
+        _ => status.message().into(),
     }
 }

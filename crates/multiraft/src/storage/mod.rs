@@ -4,4 +4,5 @@ pub mod job;
 pub mod replay;
 pub mod salvage;
 pub mod stored_log;
+pub mod stranded;
 pub mod unsafe_recovery;
