@@ -288,6 +288,18 @@ fn a_stamp_file_that_cannot_be_read_is_replaced_only_once_the_disk_is_judged() {
 }
 
 #[test]
+fn a_directory_that_loses_power_at_once_still_shows_where_its_log_ends() {
+    for seed in 0..30 {
+        let disk = Arc::new(SimDisk::new(seed));
+        open(&disk).unwrap();
+        disk.power_loss();
+        flotilla_witness::condemn(&*disk).unwrap();
+        let last = flotilla_witness::Condemned::read(disk, true).unwrap();
+        assert!(last.is_all_kept(BatchNo(0)), "seed {seed}");
+    }
+}
+
+#[test]
 fn an_earlier_incarnations_volume_counts_as_restored() {
     let mut machine = Machine::new(1, None);
     let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
