@@ -12,6 +12,8 @@ use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::{Response, Status};
@@ -28,6 +30,10 @@ pub(super) struct Call {
     /// Bytes, since the last tick.
     received: Arc<AtomicU64>,
     silence: Duration,
+    ticked_at: Instant,
+    /// The time before the last tick. It counts one tick late, since this process may itself have been paused, and
+    /// have yet to read what came meanwhile.
+    uncounted: Duration,
 }
 
 impl Call {
@@ -55,18 +61,33 @@ impl Call {
             let path = path.parse().expect("it is a method's");
             node.streaming(request, path, Undecoded(PhantomData)).await.map(Response::into_inner)
         };
-        Call {
-            node,
-            replies: stream::once(call).try_flatten().boxed(),
-            received,
-            silence: Duration::ZERO,
-        }
+        // It connects while the consumer works, since that time counts as the node's silence.
+        let call = AbortOnDropHandle::new(tokio::spawn(call));
+        let call = async { call.await.unwrap_or_else(|_| Err(Status::unavailable(""))) };
+        Call::new(node, stream::once(call).try_flatten().boxed(), received)
     }
 
-    /// Only while a reply is awaited.
+    fn new(
+        node: NodeId,
+        replies: BoxStream<'static, Result<Bytes, Status>>,
+        received: Arc<AtomicU64>,
+    ) -> Call {
+        let (silence, ticked_at) = (Duration::ZERO, Instant::now());
+        Call { node, replies, received, silence, ticked_at, uncounted: TICK }
+    }
+
+    /// The node's silence counts from now.
+    pub fn await_reply(&mut self) {
+        (self.silence, self.ticked_at, self.uncounted) = (Duration::ZERO, Instant::now(), TICK);
+    }
+
+    /// Only while a reply is awaited. A node then sends one each second, however long the consumer works.
     pub fn tick(&mut self) {
-        let is_heard = self.received.swap(0, Relaxed) > 0;
-        self.silence = if is_heard { Duration::ZERO } else { self.silence + TICK };
+        if self.received.swap(0, Relaxed) > 0 {
+            return self.await_reply();
+        }
+        self.silence += std::mem::replace(&mut self.uncounted, self.ticked_at.elapsed());
+        self.ticked_at = Instant::now();
     }
 
     /// An error is final.
@@ -76,7 +97,7 @@ impl Call {
     ) -> Poll<Result<(Vec<Change>, Reply), Error>> {
         Poll::Ready(match self.replies.poll_next_unpin(context) {
             Poll::Ready(Some(Ok(reply))) => {
-                self.silence = Duration::ZERO;
+                self.await_reply();
                 Reply::decode_apart(reply).or(Err(NO_LEADER))
             }
             // A feed has no outcome that could be unknown.
@@ -123,5 +144,30 @@ impl<T> Decoder for Undecoded<T> {
 
     fn decode(&mut self, reply: &mut DecodeBuf) -> Result<Option<Bytes>, Status> {
         Ok(Some(reply.copy_to_bytes(reply.remaining())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use flotilla_proto::v1::LedChangesReply;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_is_given_up_if_it_was_silent_while_the_consumer_worked_but_not_if_the_consumer_was_frozen()
+     {
+        for was_frozen in [false, true] {
+            let mut call = Call::new(NodeId(1), stream::pending().boxed(), Arc::default());
+            let mut is_given_up_after = async |pause, bytes| {
+                tokio::time::sleep(pause).await;
+                call.received.store(bytes, Relaxed);
+                call.tick();
+                call.poll::<LedChangesReply>(&mut Context::from_waker(Waker::noop())).is_ready()
+            };
+            assert!(!is_given_up_after(SILENCE, 0).await);
+            assert_eq!(is_given_up_after(TICK, was_frozen.into()).await, !was_frozen);
+        }
     }
 }

@@ -12,8 +12,8 @@ use flotilla_types::feed::Change;
 use flotilla_types::{Error, NodeId, ShardId};
 use foldhash::{HashMap, HashSet};
 use futures::future::{BoxFuture, FutureExt};
-use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
@@ -32,15 +32,20 @@ pub(super) const OUT_OF_REACH_TICKS: u32 = 30;
 const KEPT_TICKS: u32 = 15;
 /// Before a shard is sought again, if it has been lost again and again.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// The other leaders wait at least this long for one whose reply was thrown away.
+const LEAST_OWED_TICKS: u32 = HEARTBEAT_TICKS / 2;
 
-type Found = (ShardId, Result<Option<NodeId>, Error>);
+/// With when the search ended.
+type Found = (ShardId, Result<Option<NodeId>, Error>, Instant);
 
 pub(super) struct Leaders {
     /// They take turns.
     calls: VecDeque<Led>,
     /// By the node to ask at the next tick.
     to_add: BTreeMap<NodeId, Vec<ShardId>>,
-    searches: FuturesUnordered<BoxFuture<'static, Found>>,
+    has_ticked: bool,
+    /// They go on while the consumer works.
+    searches: JoinSet<Found>,
     /// The tick since which each of those shards has had no leader that answers.
     sought: HashMap<ShardId, u32>,
     /// Asked for now and then while any is sought.
@@ -49,8 +54,8 @@ pub(super) struct Leaders {
     is_forwarding: bool,
     ticks: u32,
     heard_at: u32,
-    /// The tick since which each has not answered.
-    failing: HashMap<NodeId, u32>,
+    /// Since when each has not answered.
+    failing: HashMap<NodeId, Instant>,
     /// Those that have been lost, until a leader serves them again.
     unserved: HashMap<ShardId, Losses>,
     /// The last tick at which one had been refused for longer than an election takes.
@@ -60,9 +65,9 @@ pub(super) struct Leaders {
     out: Vec<NodeId>,
 }
 
-/// The ticks at which a shard was lost.
+/// When a shard was first lost, and the ticks at which it was lost since.
 struct Losses {
-    first: u32,
+    first: Instant,
     last: u32,
     /// The first since a node last kept it for a while, as a leader does until its turn comes.
     first_in_a_row: u32,
@@ -72,7 +77,7 @@ struct Losses {
 
 impl Losses {
     fn new(now: u32) -> Losses {
-        Losses { first: now, last: now, first_in_a_row: now, count: 0 }
+        Losses { first: Instant::now(), last: now, first_in_a_row: now, count: 0 }
     }
 
     /// Returns whether it has been refused all along for longer than an election takes.
@@ -98,6 +103,8 @@ struct Led {
     /// The tick at which a reply of its was thrown away. It is served before any other is again, or a slow
     /// consumer would hear only from the nearest node.
     owed_since: Option<u32>,
+    /// For how long. It doubles whenever that was not enough, so that any reply gets through in the end.
+    owed_ticks: u32,
     /// Its replies have had every change that its node had made by then.
     drained_at: Option<Instant>,
 }
@@ -110,7 +117,8 @@ impl Leaders {
         Leaders {
             calls: VecDeque::new(),
             to_add,
-            searches: FuturesUnordered::new(),
+            has_ticked: false,
+            searches: JoinSet::new(),
             sought: HashMap::default(),
             reach: None,
             shards: feed.shards().count() as u32,
@@ -133,6 +141,10 @@ impl Leaders {
         (self.shards_behind() == 0).then(|| self.calls.iter().map(|it| it.drained_at).min()?)?
     }
 
+    pub fn is_any_owed(&self) -> bool {
+        self.calls.iter().any(|it| it.owed_since.is_some())
+    }
+
     pub fn is_any_missing(&self) -> bool {
         self.sought_in_vain_at.is_some_and(|it| self.ticks <= it + OUT_OF_REACH_TICKS)
     }
@@ -152,21 +164,26 @@ impl Leaders {
         self.calls.iter().map(|it| it.node).filter(|&it| !self.has_lost(it))
     }
 
-    pub fn tick(&mut self, feed: &mut Feed) {
-        self.ticks += 1;
+    pub fn tick(&mut self, feed: &Feed) {
+        (self.ticks, self.has_ticked) = (self.ticks + 1, true);
         if !self.sought.is_empty() && self.ticks.is_multiple_of(HEARTBEAT_TICKS / 2) {
             let client = feed.client.clone();
             self.reach.get_or_insert_with(|| async move { client.reach().await }.boxed());
         }
+        for led in self.calls.iter_mut().filter(|it| it.credits > 0) {
+            led.call.tick();
+            if led.owed_since.take_if(|since| self.ticks - *since > led.owed_ticks).is_some() {
+                led.owed_ticks = led.owed_ticks.saturating_mul(2);
+            }
+        }
+    }
+
+    fn add_found(&mut self, feed: &Feed) {
         for (node, shards) in std::mem::take(&mut self.to_add) {
             if self.calls.iter().all(|it| it.node != node) {
                 self.calls.push_back(Led::open(feed, node));
             }
             self.calls.iter_mut().filter(|it| it.node == node).for_each(|it| it.add(feed, &shards));
-        }
-        for led in self.calls.iter_mut().filter(|it| it.credits > 0) {
-            led.call.tick();
-            led.owed_since.take_if(|since| self.ticks > *since + HEARTBEAT_TICKS / 2);
         }
     }
 
@@ -177,8 +194,12 @@ impl Leaders {
         context: &mut Context,
     ) -> Poll<Result<ChangeBatch, Error>> {
         let now = Instant::now();
-        while let Poll::Ready(Some(found)) = self.searches.poll_next_unpin(context) {
-            self.on_found(found, feed)?;
+        while let Poll::Ready(Some(found)) = self.searches.poll_join_next(context) {
+            // Only a runtime that is shutting down cancels one.
+            self.on_found(found.or(Err(Error::Interrupted))?, feed)?;
+        }
+        if std::mem::take(&mut self.has_ticked) {
+            self.add_found(feed);
         }
         if let Some(Poll::Ready(reach)) = self.reach.as_mut().map(|it| it.poll_unpin(context)) {
             self.reach = None;
@@ -215,11 +236,11 @@ impl Leaders {
                     }));
                 }
                 Poll::Ready(Err(error)) => {
-                    let since = *self.failing.entry(led.node).or_insert(self.ticks);
+                    let since = *self.failing.entry(led.node).or_insert(now);
                     for &shard in &led.shards {
                         // It answers the pipeline as the leader, and yet none of our calls.
                         self.has_unreachable_leader |=
-                            self.is_long_ago(since) && self.is_long_unserved(shard);
+                            outlasts_an_election(since, now) && self.is_long_unserved(shard, now);
                         self.lose(shard, feed);
                     }
                     return Poll::Ready(Err(feed.weigh(led.node, error)));
@@ -232,11 +253,12 @@ impl Leaders {
     /// With one at a time, a reply can be thrown away, since no later one is on its way.
     fn give_credits(&mut self, now: Instant) {
         let most = if self.is_forwarding { 1 } else { CREDITS };
-        let is_any_owed = self.calls.iter().any(|it| it.owed_since.is_some());
+        let is_any_owed = self.is_any_owed();
         for led in self.calls.iter_mut().filter(|it| it.credits < most) {
             if !is_any_owed || led.owed_since.is_some() {
                 led.send(LedChangesRequest { credits: most - led.credits, ..Default::default() });
                 (led.credits, led.polled_at) = (most, now);
+                led.call.await_reply();
             }
         }
     }
@@ -247,7 +269,7 @@ impl Leaders {
         (changes, reply): (Vec<Change>, LedChangesReply),
         feed: &Feed,
     ) -> ChangeBatch {
-        let LedChangesReply { shards: moved, ended, shards_live, .. } = reply;
+        let LedChangesReply { shards: moved, ended, shards_live, drained, .. } = reply;
         self.heard_at = self.ticks;
         self.failing.remove(&led.node);
         moved.keys().for_each(|&shard| _ = self.unserved.remove(&ShardId(shard)));
@@ -260,7 +282,9 @@ impl Leaders {
             (led.shards_live, led.owed_since) = (0, Some(self.ticks));
             return ChangeBatch::default();
         }
-        led.owed_since.take_if(|_| !changes.is_empty());
+        if led.owed_since.take_if(|_| drained || !changes.is_empty()).is_some() {
+            led.owed_ticks = (led.owed_ticks / 2).max(LEAST_OWED_TICKS);
+        }
         ChangeBatch { changes, moved, shards_behind: 0 }
     }
 
@@ -268,8 +292,8 @@ impl Leaders {
         self.ticks > tick + OUT_OF_REACH_TICKS
     }
 
-    fn is_long_unserved(&self, shard: ShardId) -> bool {
-        self.unserved.get(&shard).is_some_and(|it| self.is_long_ago(it.first))
+    fn is_long_unserved(&self, shard: ShardId, at: Instant) -> bool {
+        self.unserved.get(&shard).is_some_and(|it| outlasts_an_election(it.first, at))
     }
 
     fn lose(&mut self, shard: ShardId, feed: &Feed) {
@@ -285,21 +309,21 @@ impl Leaders {
     fn seek(&mut self, shard: ShardId, pause: Duration, feed: &Feed) {
         self.sought.entry(shard).or_insert(self.ticks);
         let client = feed.client.clone();
-        self.searches.push(Box::pin(async move {
+        self.searches.spawn(async move {
             sleep(pause).await;
-            (shard, client.find_leader(shard).await)
-        }));
+            (shard, client.find_leader(shard).await, Instant::now())
+        });
     }
 
     /// After an error the search goes on.
-    fn on_found(&mut self, (shard, found): Found, feed: &Feed) -> Result<(), Error> {
+    fn on_found(&mut self, (shard, found, at): Found, feed: &Feed) -> Result<(), Error> {
         if let Ok(Some(leader)) = found {
             self.sought.remove(&shard);
             self.to_add.entry(leader).or_default().push(shard);
             return Ok(());
         }
         // Just after a leader has failed, another node may forward to its successor.
-        self.has_unreachable_leader |= found.is_ok() && self.is_long_unserved(shard);
+        self.has_unreachable_leader |= found.is_ok() && self.is_long_unserved(shard, at);
         self.seek(shard, 2 * TICK, feed);
         found.map(drop)
     }
@@ -323,6 +347,11 @@ impl Leaders {
     }
 }
 
+/// By the clock, since a busy consumer sees few ticks.
+fn outlasts_an_election(from: Instant, to: Instant) -> bool {
+    to > from + TICK * OUT_OF_REACH_TICKS
+}
+
 impl Led {
     fn open(feed: &Feed, node: NodeId) -> Led {
         let (requests, queue) = mpsc::unbounded_channel();
@@ -343,6 +372,7 @@ impl Led {
             polled_at: Instant::now(),
             is_stale: false,
             owed_since: None,
+            owed_ticks: LEAST_OWED_TICKS,
             drained_at: None,
         }
     }

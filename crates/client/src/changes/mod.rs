@@ -1,6 +1,6 @@
 //! The change feed, from every leader at once or else through one node.
 //!
-//! No task reads it, and it has connections of its own. So one that is not read takes nothing but what is on its
+//! No task reads its replies, and it has connections of its own. So one that is not read takes nothing but what is on its
 //! way, and one that is holds up no call.
 
 mod call;
@@ -24,7 +24,7 @@ use self::call::Call;
 use self::leaders::Leaders;
 use crate::{Client, Routes};
 
-/// Time is counted in these, and only while the consumer waits, so that its own pauses are blamed on no node.
+/// These pass only while the consumer waits, so that its own pauses use up no timeout.
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u32 = 10;
 const NO_LEADER: Error = Error::NotLeader { leader: None };
@@ -168,6 +168,12 @@ impl Changes {
         leaders.drained_at()
     }
 
+    /// Whether it awaits a reply in place of one that was thrown away.
+    #[doc(hidden)]
+    pub fn is_reading_again(&self) -> bool {
+        matches!(&self.source, Source::Leaders(leaders) if leaders.is_any_owed())
+    }
+
     /// Covers every batch that has been returned.
     pub fn cursor(&self) -> &FeedCursor {
         &self.feed.cursor
@@ -281,7 +287,7 @@ impl Changes {
                 let is_full = matches!(self.last_error, Error::Overloaded(_));
                 return Err(if is_full { self.last_error.clone() } else { Error::NoQuorum });
             }
-            Source::Leaders(leaders) => leaders.tick(&mut self.feed),
+            Source::Leaders(leaders) => leaders.tick(&self.feed),
             Source::Relay(call) => call.tick(),
         }
         // However short the timeout, a node gets its chance to forward.
