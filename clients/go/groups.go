@@ -37,7 +37,12 @@ type Member struct {
 	line *watched // Nil unless it has joined.
 	call grpc.BidiStreamingClient[pb.ConsumeRequest, pb.ConsumeReply]
 	held *pb.ConsumeReply
+	// The node began the next batch's time no earlier than this.
+	asked time.Time
 }
+
+// A batch that may have waited for longer is renewed before it is given, so that the worker has all of its time.
+const freshBatch = 100 * time.Millisecond
 
 // Group returns a member of that group. It joins when it is first asked for a batch.
 func (c *Client) Group(name string, options GroupOptions) *Member {
@@ -60,10 +65,19 @@ func (m *Member) Next(ctx context.Context) ([]Change, error) {
 	ctx, cancel := m.client.untilClosed(ctx)
 	defer cancel()
 	m.first, m.heard, m.refused = rand.IntN(1<<16), time.Now(), time.Time{}
-	if err := m.run(ctx, m.nextFrom); err != nil {
-		return nil, fmt.Errorf("flotilla: group %s: %w", m.join.Group, err)
+	for {
+		if err := m.run(ctx, m.nextFrom); err != nil {
+			return nil, fmt.Errorf("flotilla: group %s: %w", m.join.Group, err)
+		}
+		if time.Since(m.asked) < freshBatch || m.Renew(ctx) {
+			return toChanges(m.held.Changes), nil
+		}
 	}
-	return toChanges(m.held.Changes), nil
+}
+
+func (m *Member) ask(request *pb.ConsumeRequest) {
+	m.asked = time.Now()
+	_ = m.call.Send(request) // A reply says why not.
 }
 
 func (m *Member) nextFrom(ctx context.Context, addr string, toConnect time.Duration) (failure *pb.Error) {
@@ -78,7 +92,7 @@ func (m *Member) nextFrom(ctx context.Context, addr string, toConnect time.Durat
 			return line.failure(nil, err)
 		}
 		m.line = line
-		_ = m.call.Send(&pb.ConsumeRequest{Kind: &pb.ConsumeRequest_Join{Join: m.join}}) // A reply says why not.
+		m.ask(&pb.ConsumeRequest{Kind: &pb.ConsumeRequest_Join{Join: m.join}})
 	}
 	m.held, failure = m.await(ctx, func(reply *pb.ConsumeReply) bool { return reply.Batch > 0 })
 	return failure
@@ -108,7 +122,7 @@ func (m *Member) confirm(ctx context.Context, request *pb.ConsumeRequest) bool {
 	if m.held == nil {
 		return false
 	}
-	_ = m.call.Send(request) // A reply says why not.
+	m.ask(request)
 	_, failure := m.await(ctx, (*pb.ConsumeReply).GetConfirmed)
 	return failure == nil
 }

@@ -66,3 +66,25 @@ func TestAMemberIsGivenWhatItHasNotAcknowledgedAndOutlivesItsNode(t *testing.T) 
 		}
 	}
 }
+
+func TestAWorkerThatComesBackLateGetsABatchThatItCanAcknowledge(t *testing.T) {
+	client, ctx := startCluster(t).connect(flotilla.Options{Timeout: time.Minute}), t.Context()
+	member := client.Group("push", flotilla.GroupOptions{FromNow: true})
+	defer member.Leave(ctx)
+	_, err := member.Next(ctx)
+	check(t, err)
+	member.Acknowledge(ctx)
+	_, err = client.Append(ctx, "chat/a", "messages", []byte("new"))
+	check(t, err)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if groups, _ := client.Groups(ctx); len(groups) == 1 && len(groups[0].Members) == 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("it still has its lease")
+		}
+	}
+	_, err = member.Next(ctx)
+	if check(t, err); !member.Acknowledge(ctx) {
+		t.Fatal("it was given a batch whose time was up")
+	}
+}

@@ -1,6 +1,7 @@
 """Consumer groups. A node does all the work, so a member only keeps a call to one of them."""
 
 import random
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from datetime import timedelta
@@ -15,6 +16,9 @@ from .pipeline import Pipeline
 from .rpc import Failure
 from .v1 import groups_pb2 as wire
 from .v1 import store_pb2 as pb
+
+# A batch that may have waited for longer is renewed before it is given, so that the worker has all of its time.
+FRESH_SECONDS = 0.1
 
 
 class GroupMember(NamedTuple):
@@ -46,6 +50,7 @@ class AsyncMember:
         self._attempts, self._join = Attempts(pipeline, random.randrange(1 << 16)), join
         self._call: Call | None = None
         self._held: wire.ConsumeReply | None = None
+        self._asked_at = 0.0
 
     async def __aenter__(self) -> "AsyncMember":
         return self
@@ -67,9 +72,10 @@ class AsyncMember:
             try:
                 if not self._call:
                     self._call = Call(await self._attempts.dial(), "Groups", "Consume")
-                    self._call.rpc.send(wire.ConsumeRequest(join=self._join).SerializeToString(), False)
-                self._held = await self._await(self._call, lambda reply: reply.batch > 0)
-                return to_changes(self._held.changes)
+                    self._ask(self._call, wire.ConsumeRequest(join=self._join))
+                self._held = held = await self._await(self._call, lambda reply: reply.batch > 0)
+                if time.monotonic() < self._asked_at + FRESH_SECONDS or await self.renew():
+                    return to_changes(held.changes)
             except Failure as failure:
                 await self._attempts.after(failure)
 
@@ -95,9 +101,13 @@ class AsyncMember:
             with suppress(Failure):
                 await self._await(self._call, lambda _: False)
 
+    def _ask(self, call: Call, request: wire.ConsumeRequest) -> None:
+        self._asked_at = time.monotonic()
+        call.rpc.send(request.SerializeToString(), False)
+
     async def _confirm(self, request: wire.ConsumeRequest) -> bool:
         if self._call:
-            self._call.rpc.send(request.SerializeToString(), False)
+            self._ask(self._call, request)
             with suppress(Failure):
                 await self._await(self._call, lambda reply: reply.confirmed)
         return self._call is not None

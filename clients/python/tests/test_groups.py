@@ -44,6 +44,20 @@ class GroupsTest(unittest.TestCase):
                 time.sleep(0.1)
         self.assertFalse(store.delete_group("other"))
 
+    def test_a_worker_that_comes_back_late_gets_a_batch_that_it_can_acknowledge(self):
+        cluster = LocalCluster()
+        self.addCleanup(cluster.close)
+        with flotilla.Client(cluster.addrs, timeout=60) as store, store.group("push", from_now=True) as member:
+            next(member)
+            member.acknowledge()
+            store.append("chat/a", "messages", "new")
+            deadline = time.monotonic() + 60
+            while any(it.members for it in store.groups()):
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.1)
+            next(member)
+            self.assertTrue(member.acknowledge())
+
     def test_one_of_many_batches_fails_by_itself_and_names_its_step(self):
         cluster = LocalCluster()
         self.addCleanup(cluster.close)
