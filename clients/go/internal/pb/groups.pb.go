@@ -117,7 +117,8 @@ type ConsumeRequest_Acknowledge struct {
 }
 
 type ConsumeRequest_Renew struct {
-	// The same number. You need up to 6 s more.
+	// The same number. You need up to 6 s more. A batch's time runs from when it is sent, so renew one that you
+	// have not read at once.
 	Renew uint64 `protobuf:"varint,3,opt,name=renew,proto3,oneof"`
 }
 
@@ -301,7 +302,9 @@ func (x *ConsumeReply) GetEpoch() uint32 {
 }
 
 type ListGroupsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this one, for which only its own shard is needed. A node of release 0.4 ignores it.
+	Group         *string `protobuf:"bytes,1,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +337,13 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
 	return file_flotilla_v1_groups_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListGroupsRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
 }
 
 type ListGroupsReply struct {
@@ -382,10 +392,11 @@ func (x *ListGroupsReply) GetGroups() []*Group {
 }
 
 type Group struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Definition *GroupDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
-	Members    []*GroupMember         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent if the group's shard cannot be read. It then has no members here, and its lag counts from 1970.
+	Definition *GroupDefinition `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	Members    []*GroupMember   `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// The group has acknowledged every change that is older than about this.
 	LagMs         uint64 `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -517,7 +528,7 @@ type GroupMember struct {
 	// The node that serves it.
 	Node   uint32   `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Slices []uint32 `protobuf:"varint,3,rep,packed,name=slices,proto3" json:"slices,omitempty"`
-	// It has been working on one batch for over a second, and so takes no more slices.
+	// It has been working on one batch for over a second, or has only just joined, and so takes no more slices.
 	Busy          bool `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -801,8 +812,10 @@ const file_flotilla_v1_groups_proto_rawDesc = "" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12%\n" +
 	"\x0eroutes_version\x18\x04 \x01(\x04R\rroutesVersion\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"\x13\n" +
-	"\x11ListGroupsRequest\"=\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"8\n" +
+	"\x11ListGroupsRequest\x12\x19\n" +
+	"\x05group\x18\x01 \x01(\tH\x00R\x05group\x88\x01\x01B\b\n" +
+	"\x06_group\"=\n" +
 	"\x0fListGroupsReply\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.flotilla.v1.GroupR\x06groups\"\xa4\x01\n" +
 	"\x05Group\x12\x12\n" +
@@ -901,6 +914,7 @@ func file_flotilla_v1_groups_proto_init() {
 		(*ConsumeRequest_Renew)(nil),
 	}
 	file_flotilla_v1_groups_proto_msgTypes[1].OneofWrappers = []any{}
+	file_flotilla_v1_groups_proto_msgTypes[3].OneofWrappers = []any{}
 	file_flotilla_v1_groups_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from flotilla.v1 import feed_pb2 as flotilla_dot_v1_dot_feed__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66lotilla/v1/groups.proto\x12\x0b\x66lotilla.v1\x1a\x16\x66lotilla/v1/feed.proto\"h\n\x0e\x43onsumeRequest\x12&\n\x04join\x18\x01 \x01(\x0b\x32\x16.flotilla.v1.JoinGroupH\x00\x12\x15\n\x0b\x61\x63knowledge\x18\x02 \x01(\x04H\x00\x12\x0f\n\x05renew\x18\x03 \x01(\x04H\x00\x42\x06\n\x04kind\"{\n\tJoinGroup\x12\r\n\x05group\x18\x01 \x01(\t\x12\x0e\n\x06prefix\x18\x02 \x01(\x0c\x12\x10\n\x03log\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x12\x10\n\x08\x66rom_now\x18\x04 \x01(\x08\x12\x13\n\x0b\x62\x61tch_bytes\x18\x05 \x01(\r\x12\x0e\n\x06member\x18\x06 \x01(\tB\x06\n\x04_log\"}\n\x0c\x43onsumeReply\x12$\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x13.flotilla.v1.Change\x12\r\n\x05\x62\x61tch\x18\x02 \x01(\x04\x12\x11\n\tconfirmed\x18\x03 \x01(\x08\x12\x16\n\x0eroutes_version\x18\x04 \x01(\x04\x12\r\n\x05\x65poch\x18\x05 \x01(\r\"\x13\n\x11ListGroupsRequest\"5\n\x0fListGroupsReply\x12\"\n\x06groups\x18\x01 \x03(\x0b\x32\x12.flotilla.v1.Group\"\x82\x01\n\x05Group\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x30\n\ndefinition\x18\x02 \x01(\x0b\x32\x1c.flotilla.v1.GroupDefinition\x12)\n\x07members\x18\x03 \x03(\x0b\x32\x18.flotilla.v1.GroupMember\x12\x0e\n\x06lag_ms\x18\x04 \x01(\x04\"K\n\x0fGroupDefinition\x12\x0e\n\x06prefix\x18\x01 \x01(\x0c\x12\x10\n\x03log\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x0e\n\x06slices\x18\x03 \x01(\rB\x06\n\x04_log\"G\n\x0bGroupMember\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04node\x18\x02 \x01(\r\x12\x0e\n\x06slices\x18\x03 \x03(\r\x12\x0c\n\x04\x62usy\x18\x04 \x01(\x08\"G\n\x11ResetGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12\x10\n\x08\x66rom_now\x18\x02 \x01(\x08\x12\x11\n\tchange_id\x18\x03 \x01(\x06\"\x11\n\x0fResetGroupReply\"6\n\x12\x44\x65leteGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12\x11\n\tchange_id\x18\x02 \x01(\x06\"#\n\x10\x44\x65leteGroupReply\x12\x0f\n\x07\x65xisted\x18\x01 \x01(\x08\x32\xb6\x02\n\x06Groups\x12\x45\n\x07\x43onsume\x12\x1b.flotilla.v1.ConsumeRequest\x1a\x19.flotilla.v1.ConsumeReply(\x01\x30\x01\x12J\n\nListGroups\x12\x1e.flotilla.v1.ListGroupsRequest\x1a\x1c.flotilla.v1.ListGroupsReply\x12J\n\nResetGroup\x12\x1e.flotilla.v1.ResetGroupRequest\x1a\x1c.flotilla.v1.ResetGroupReply\x12M\n\x0b\x44\x65leteGroup\x12\x1f.flotilla.v1.DeleteGroupRequest\x1a\x1d.flotilla.v1.DeleteGroupReplyb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66lotilla/v1/groups.proto\x12\x0b\x66lotilla.v1\x1a\x16\x66lotilla/v1/feed.proto\"h\n\x0e\x43onsumeRequest\x12&\n\x04join\x18\x01 \x01(\x0b\x32\x16.flotilla.v1.JoinGroupH\x00\x12\x15\n\x0b\x61\x63knowledge\x18\x02 \x01(\x04H\x00\x12\x0f\n\x05renew\x18\x03 \x01(\x04H\x00\x42\x06\n\x04kind\"{\n\tJoinGroup\x12\r\n\x05group\x18\x01 \x01(\t\x12\x0e\n\x06prefix\x18\x02 \x01(\x0c\x12\x10\n\x03log\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x12\x10\n\x08\x66rom_now\x18\x04 \x01(\x08\x12\x13\n\x0b\x62\x61tch_bytes\x18\x05 \x01(\r\x12\x0e\n\x06member\x18\x06 \x01(\tB\x06\n\x04_log\"}\n\x0c\x43onsumeReply\x12$\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x13.flotilla.v1.Change\x12\r\n\x05\x62\x61tch\x18\x02 \x01(\x04\x12\x11\n\tconfirmed\x18\x03 \x01(\x08\x12\x16\n\x0eroutes_version\x18\x04 \x01(\x04\x12\r\n\x05\x65poch\x18\x05 \x01(\r\"1\n\x11ListGroupsRequest\x12\x12\n\x05group\x18\x01 \x01(\tH\x00\x88\x01\x01\x42\x08\n\x06_group\"5\n\x0fListGroupsReply\x12\"\n\x06groups\x18\x01 \x03(\x0b\x32\x12.flotilla.v1.Group\"\x82\x01\n\x05Group\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x30\n\ndefinition\x18\x02 \x01(\x0b\x32\x1c.flotilla.v1.GroupDefinition\x12)\n\x07members\x18\x03 \x03(\x0b\x32\x18.flotilla.v1.GroupMember\x12\x0e\n\x06lag_ms\x18\x04 \x01(\x04\"K\n\x0fGroupDefinition\x12\x0e\n\x06prefix\x18\x01 \x01(\x0c\x12\x10\n\x03log\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x0e\n\x06slices\x18\x03 \x01(\rB\x06\n\x04_log\"G\n\x0bGroupMember\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04node\x18\x02 \x01(\r\x12\x0e\n\x06slices\x18\x03 \x03(\r\x12\x0c\n\x04\x62usy\x18\x04 \x01(\x08\"G\n\x11ResetGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12\x10\n\x08\x66rom_now\x18\x02 \x01(\x08\x12\x11\n\tchange_id\x18\x03 \x01(\x06\"\x11\n\x0fResetGroupReply\"6\n\x12\x44\x65leteGroupRequest\x12\r\n\x05group\x18\x01 \x01(\t\x12\x11\n\tchange_id\x18\x02 \x01(\x06\"#\n\x10\x44\x65leteGroupReply\x12\x0f\n\x07\x65xisted\x18\x01 \x01(\x08\x32\xb6\x02\n\x06Groups\x12\x45\n\x07\x43onsume\x12\x1b.flotilla.v1.ConsumeRequest\x1a\x19.flotilla.v1.ConsumeReply(\x01\x30\x01\x12J\n\nListGroups\x12\x1e.flotilla.v1.ListGroupsRequest\x1a\x1c.flotilla.v1.ListGroupsReply\x12J\n\nResetGroup\x12\x1e.flotilla.v1.ResetGroupRequest\x1a\x1c.flotilla.v1.ResetGroupReply\x12M\n\x0b\x44\x65leteGroup\x12\x1f.flotilla.v1.DeleteGroupRequest\x1a\x1d.flotilla.v1.DeleteGroupReplyb\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'flotilla.v1.groups_pb2', globals())
@@ -28,23 +28,23 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _CONSUMEREPLY._serialized_start=296
   _CONSUMEREPLY._serialized_end=421
   _LISTGROUPSREQUEST._serialized_start=423
-  _LISTGROUPSREQUEST._serialized_end=442
-  _LISTGROUPSREPLY._serialized_start=444
-  _LISTGROUPSREPLY._serialized_end=497
-  _GROUP._serialized_start=500
-  _GROUP._serialized_end=630
-  _GROUPDEFINITION._serialized_start=632
-  _GROUPDEFINITION._serialized_end=707
-  _GROUPMEMBER._serialized_start=709
-  _GROUPMEMBER._serialized_end=780
-  _RESETGROUPREQUEST._serialized_start=782
-  _RESETGROUPREQUEST._serialized_end=853
-  _RESETGROUPREPLY._serialized_start=855
-  _RESETGROUPREPLY._serialized_end=872
-  _DELETEGROUPREQUEST._serialized_start=874
-  _DELETEGROUPREQUEST._serialized_end=928
-  _DELETEGROUPREPLY._serialized_start=930
-  _DELETEGROUPREPLY._serialized_end=965
-  _GROUPS._serialized_start=968
-  _GROUPS._serialized_end=1278
+  _LISTGROUPSREQUEST._serialized_end=472
+  _LISTGROUPSREPLY._serialized_start=474
+  _LISTGROUPSREPLY._serialized_end=527
+  _GROUP._serialized_start=530
+  _GROUP._serialized_end=660
+  _GROUPDEFINITION._serialized_start=662
+  _GROUPDEFINITION._serialized_end=737
+  _GROUPMEMBER._serialized_start=739
+  _GROUPMEMBER._serialized_end=810
+  _RESETGROUPREQUEST._serialized_start=812
+  _RESETGROUPREQUEST._serialized_end=883
+  _RESETGROUPREPLY._serialized_start=885
+  _RESETGROUPREPLY._serialized_end=902
+  _DELETEGROUPREQUEST._serialized_start=904
+  _DELETEGROUPREQUEST._serialized_end=958
+  _DELETEGROUPREPLY._serialized_start=960
+  _DELETEGROUPREPLY._serialized_end=995
+  _GROUPS._serialized_start=998
+  _GROUPS._serialized_end=1308
 # @@protoc_insertion_point(module_scope)

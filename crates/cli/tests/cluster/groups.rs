@@ -29,7 +29,7 @@ pub fn messages() -> GroupOptions {
     GroupOptions { prefix: "chat/".into(), log: Some("messages".into()), ..GroupOptions::default() }
 }
 
-fn from_now() -> GroupOptions {
+pub fn from_now() -> GroupOptions {
     GroupOptions { from_now: true, ..messages() }
 }
 
@@ -56,7 +56,7 @@ pub async fn take_until(member: &mut Member, last: &str) -> Vec<Change> {
     all
 }
 
-fn records(changes: &[Change]) -> Vec<&str> {
+pub fn records(changes: &[Change]) -> Vec<&str> {
     let records = changes.iter().filter(|it| matches!(it.kind, Kind::Record(_)));
     records.map(|it| str::from_utf8(&it.value).unwrap()).collect()
 }
@@ -66,7 +66,7 @@ async fn post_everywhere(client: &Client, text: &str) {
     join_all((0..ROOMS).map(post)).await.into_iter().for_each(|it| _ = it.unwrap());
 }
 
-async fn await_shares(client: &Client, wanted: &[usize]) {
+pub async fn await_shares(client: &Client, wanted: &[usize]) {
     eventually("the slices are shared out", async || {
         let groups = client.groups().await.unwrap_or_default();
         let mut shares =
@@ -205,13 +205,13 @@ async fn a_batch_that_is_not_acknowledged_comes_again() {
 }
 
 /// A member that is tied to one node.
-struct Plain {
+pub struct Plain {
     requests: UnboundedSender<v1::ConsumeRequest>,
     replies: Streaming<ConsumeReply>,
 }
 
 impl Plain {
-    async fn open(cluster: &Cluster, node: usize, first: Asked) -> Plain {
+    pub async fn open(cluster: &Cluster, node: usize, first: Asked) -> Plain {
         let mut stub =
             GroupsClient::connect(format!("http://{}", cluster.addr(node))).await.unwrap();
         let (requests, queue) = unbounded();
@@ -219,13 +219,13 @@ impl Plain {
         Plain { requests, replies: stub.consume(queue).await.unwrap().into_inner() }
     }
 
-    fn join() -> Asked {
+    pub fn join() -> Asked {
         let GroupOptions { prefix, log, .. } = messages();
         Asked::Join(v1::JoinGroup { group: "push".into(), prefix, log, ..Default::default() })
     }
 
     /// The next reply that is more than a sign of life.
-    async fn reply(&mut self) -> Result<ConsumeReply, Status> {
+    pub async fn reply(&mut self) -> Result<ConsumeReply, Status> {
         loop {
             let reply = timeout(PATIENCE, self.replies.message()).await.unwrap()?.unwrap();
             if reply.batch > 0 || reply.confirmed {
@@ -234,7 +234,7 @@ impl Plain {
         }
     }
 
-    async fn ask(&mut self, asked: Asked) -> Result<ConsumeReply, Status> {
+    pub async fn ask(&mut self, asked: Asked) -> Result<ConsumeReply, Status> {
         _ = self.requests.unbounded_send(v1::ConsumeRequest { kind: Some(asked) });
         self.reply().await
     }

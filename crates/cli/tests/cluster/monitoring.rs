@@ -25,7 +25,7 @@ async fn the_reference_the_dashboard_and_the_alerts_match_what_is_exported() {
     cluster.client().await.group("push", Default::default()).next().await.unwrap();
     // A node that has not served the group would look for it only after minutes.
     let mut node = GroupsClient::connect(format!("http://{}", cluster.addr(0))).await.unwrap();
-    node.list_groups(ListGroupsRequest {}).await.unwrap();
+    node.list_groups(ListGroupsRequest::default()).await.unwrap();
     eventually("the host thread reports", async || {
         page = cluster.http_get(0, "/metrics").await;
         page.contains("flotilla_under_replicated") && page.contains("{group=")

@@ -49,6 +49,10 @@ struct Joined {
     /// The number of the batch that the worker holds, and whether that is empty.
     held: Option<(u64, bool)>,
     unconfirmed: u32,
+    /// A batch that the worker has yet to be given, with its number.
+    arrived: Option<(u64, Vec<Change>)>,
+    /// The node began that batch's time no earlier than this.
+    asked_at: Instant,
 }
 
 /// Goes round the nodes from a random one, so that members spread over them.
@@ -113,13 +117,13 @@ impl Member {
             None => {}
         }
         loop {
+            if let Some(changes) = self.hand_over().await {
+                self.attempts.failing_since = None;
+                return Ok(changes);
+            }
             match self.receive().await {
                 Ok((changes, ConsumeReply { batch: batch @ 1.., .. })) => {
-                    self.joined
-                        .iter_mut()
-                        .for_each(|it| it.held = Some((batch, changes.is_empty())));
-                    self.attempts.failing_since = None;
-                    return Ok(changes);
+                    self.joined.as_mut().expect("it has a call").arrived = Some((batch, changes));
                 }
                 Ok(_) => {}
                 Err(error) => self.attempts.after(error, &self.client).await?,
@@ -149,10 +153,23 @@ impl Member {
         }
     }
 
+    /// A batch that may have waited is renewed first, so that the worker has all of its time.
+    async fn hand_over(&mut self) -> Option<Vec<Change>> {
+        let joined = self.joined.as_ref()?;
+        let batch = joined.arrived.as_ref()?.0;
+        if joined.asked_at.elapsed() > TICK {
+            self.confirm(Some(Kind::Renew(batch))).await;
+        }
+        let joined = self.joined.as_mut()?;
+        let changes = joined.arrived.take()?.1;
+        joined.held = Some((batch, changes.is_empty()));
+        Some(changes)
+    }
+
     async fn confirm(&mut self, request: Option<Kind>) -> bool {
         let (Some(joined), Some(_)) = (&mut self.joined, &request) else { return false };
         _ = joined.requests.send(ConsumeRequest { kind: request });
-        joined.unconfirmed += 1;
+        (joined.unconfirmed, joined.asked_at) = (joined.unconfirmed + 1, Instant::now());
         while self.joined.as_ref().is_some_and(|it| it.unconfirmed > 0) {
             _ = self.receive().await;
         }
@@ -167,7 +184,14 @@ impl Member {
             _ = requests.send(ConsumeRequest { kind: Some(Kind::Join(join.clone())) });
             let queue = UnboundedReceiverStream::new(queue);
             let call = Call::open(client, None, node, "/flotilla.v1.Groups/Consume", queue);
-            Joined { call, requests, held: None, unconfirmed: 0 }
+            Joined {
+                call,
+                requests,
+                held: None,
+                unconfirmed: 0,
+                arrived: None,
+                asked_at: Instant::now(),
+            }
         });
         let reply = receive(&mut joined.call).await.and_then(|it| {
             client.hear(joined.call.node, it.1.routes_version, it.1.epoch, refresh)?;
@@ -202,10 +226,16 @@ impl Client {
         }
     }
 
-    /// With their members and lags, in order of name.
+    /// With their members and lags, in order of name. One whose shard cannot be read has no definition.
     pub async fn groups(&self) -> Result<Vec<Group>, Error> {
+        self.list_groups(None).await
+    }
+
+    /// With a name, it needs only that group's shard. A node of release 0.4 lists them all.
+    #[doc(hidden)]
+    pub async fn list_groups(&self, group: Option<String>) -> Result<Vec<Group>, Error> {
         let list = |mut node: Groups, request| async move { node.list_groups(request).await };
-        Ok(self.at_any_node(v1::ListGroupsRequest {}, Access::OnlyReads, list).await?.groups)
+        Ok(self.at_any_node(v1::ListGroupsRequest { group }, Access::OnlyReads, list).await?.groups)
     }
 
     /// Has the group start again, from the beginning or from now. Its members join again by themselves.

@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::Status;
 
 use super::roster::{Roster, Step};
-use super::store::{self, LEASE, Positions, Store};
+use super::store::{self, Joined, LEASE, MOST_MEMBERS, Positions, Store};
 use super::surroundings::{Feed, Node, Serving};
 use super::{Caller, HEARTBEAT, Reply, check_name};
 use crate::api::grpc::framing::Messages;
@@ -45,6 +45,9 @@ use crate::server::limits::refusals::refuse;
 const PATIENCE: Duration = Duration::from_secs(6);
 /// The lease is renewed this often, and with it the cursors are saved.
 const ROUND: Duration = Duration::from_secs(1);
+/// A new member leaves all slices to the others for this long. It may be a worker that has just failed its batch, and
+/// would take the same slices again.
+const STANDING_BACK: Duration = Duration::from_millis(1500);
 /// Up to this long passes before a member that has raced another, or awaits its share, looks again.
 const SHORT_PAUSE: Duration = Duration::from_millis(200);
 /// A write ends with the cursor that takes it past this.
@@ -68,6 +71,7 @@ struct Member<'a, N: Node> {
     version: u64,
     leased_until: Instant,
     round_at: Instant,
+    stands_back_until: Option<Instant>,
     slices: BTreeMap<u32, Slice>,
     /// Of those, unless there are none. It is ahead of their positions by the batch that the worker holds.
     feed: Option<N::Feed>,
@@ -175,6 +179,7 @@ impl<'a, N: Node> Member<'a, N> {
             version: 0,
             leased_until: now,
             round_at: now,
+            stands_back_until: Some(now),
             slices: BTreeMap::new(),
             feed: None,
             held: None,
@@ -186,13 +191,24 @@ impl<'a, N: Node> Member<'a, N> {
     }
 
     async fn join(&mut self) -> Result<(), Error> {
+        // By then every member that has lost its worker or its node has gone, as this worker's last may have.
+        let refused_from = Instant::now() + PATIENCE + LEASE;
         loop {
             let asked_at = Instant::now();
-            if let Some(version) = self.store.join(&self.definition, self.lease(&[])).await? {
-                (self.version, self.leased_until) = (version, asked_at + LEASE);
-                return Ok(());
+            match self.store.join(&self.definition, self.lease(&[])).await? {
+                Joined::Version(version) => {
+                    (self.version, self.leased_until) = (version, asked_at + LEASE);
+                    self.sent.1 = Instant::now();
+                    self.stands_back_until = Some(Instant::now() + STANDING_BACK);
+                    return Ok(());
+                }
+                Joined::Raced => sleep(self.short_pause()).await,
+                Joined::Full if asked_at < refused_from => sleep(ROUND).await,
+                Joined::Full => {
+                    let why = format!("a group can have at most {MOST_MEMBERS} members");
+                    return Err(Error::Invalid(why));
+                }
             }
-            sleep(self.short_pause()).await;
         }
     }
 
@@ -261,7 +277,8 @@ impl<'a, N: Node> Member<'a, N> {
     async fn on_batch(&mut self, mut batch: ChangeBatch) -> Result<(), Error> {
         if batch.changes.is_empty() {
             self.advance(batch.moved, self.feed.as_ref().and_then(Feed::drained_at));
-            return Ok(());
+            let is_first_due = self.sent.0 == 0 && self.caught_up_at.is_some();
+            return if is_first_due { self.deliver(Vec::new(), Positions::new()) } else { Ok(()) };
         }
         // What came while a slow worker was busy has been thrown away, and is being read again shard by shard.
         // With only the first of those in each batch, it would never get through them all.
@@ -311,7 +328,11 @@ impl<'a, N: Node> Member<'a, N> {
         let began = Instant::now();
         self.round_at = began + ROUND;
         let roster = self.store.roster().await?.ok_or(LOST)?;
-        let step = if self.held.is_none() { roster.step_for(&self.key) } else { Step::Stay };
+        self.stands_back_until.take_if(|it| began >= *it || !roster.has_workers_beside(&self.key));
+        let next_step =
+            if self.stands_back_until.is_none() { roster.step_for(&self.key) } else { Step::Stay };
+        let moves_slices = !matches!(next_step, Step::Stay | Step::Wait);
+        let step = if self.held.is_none() { next_step } else { Step::Stay };
         let is_settled = match step {
             Step::Stay | Step::Wait => self.save().await.map(|()| step == Step::Stay)?,
             Step::Claim(slices) => self.claim(&roster, slices).await.map(|()| false)?,
@@ -320,8 +341,8 @@ impl<'a, N: Node> Member<'a, N> {
         self.keep_lease().await?;
         // A worker with a backlog nearly always holds a batch, so its acknowledgement brings the round that moves slices.
         if let Some(held) = &mut self.held {
-            held.awaits_round = !matches!(roster.step_for(&self.key), Step::Stay | Step::Wait);
-        } else if self.sent.0 == 0 || began >= self.sent.1 + HEARTBEAT / 2 {
+            held.awaits_round = moves_slices;
+        } else if self.owes_empty_batch(began) {
             self.deliver(Vec::new(), Positions::new())?;
         }
         // However long that took, the worker gets a turn.
@@ -329,6 +350,16 @@ impl<'a, N: Node> Member<'a, N> {
         self.round_at =
             (Instant::now() + pause).max(if is_settled { self.round_at } else { began });
         Ok(())
+    }
+
+    /// A worker that asks only now and then must not get an empty batch each time. So its first waits for the feed,
+    /// and none is sent while a reply is being read again, which would have it thrown away again.
+    fn owes_empty_batch(&self, now: Instant) -> bool {
+        let is_due = now >= self.sent.1 + HEARTBEAT / 2;
+        match &self.feed {
+            Some(feed) => is_due && !feed.is_reading_again(),
+            None => is_due || self.sent.0 == 0,
+        }
     }
 
     async fn claim(&mut self, roster: &Roster, slices: Vec<u32>) -> Result<(), Error> {
@@ -361,12 +392,13 @@ impl<'a, N: Node> Member<'a, N> {
         (self.feed, self.caught_up_at) = ((!self.slices.is_empty()).then(open), None);
     }
 
-    /// Renews the lease if little of it is left, as after a pause or a failover.
+    /// Renews the lease if little of it is left, as after a pause or a failover. It tries once, or a member whose
+    /// writes are slow would do nothing else.
     async fn keep_lease(&mut self) -> Result<(), Error> {
-        while self.leased_until < Instant::now() + LEASE / 2 {
+        if self.leased_until < Instant::now() + LEASE / 2 {
             self.write(Vec::new(), vec![self.lease(&[])]).await?;
         }
-        Ok(())
+        if Instant::now() < self.leased_until { Ok(()) } else { Err(LOST) }
     }
 
     async fn save(&mut self) -> Result<(), Error> {
@@ -433,7 +465,8 @@ impl<'a, N: Node> Member<'a, N> {
             name: self.name.clone(),
             node: self.node.id().0,
             slices: self.slices.keys().chain(more).copied().collect(),
-            busy: self.held.is_some() && self.sent.1.elapsed() > ROUND,
+            busy: self.stands_back_until.is_some()
+                || (self.held.is_some() && self.sent.1.elapsed() > ROUND),
         };
         store::lease(&self.key, &member)
     }

@@ -3,18 +3,21 @@
 //! A group whose workers have all died is served by no node, and its lag matters most. So the nodes that hold the
 //! list of groups read them all, for as long as there are any.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_client::Client;
+use flotilla_proto::v1;
 use flotilla_types::feed::GROUPS_PREFIX;
 use flotilla_types::{Error, FormatVersion};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::store;
+use super::store::{self, GROUPS_READ_AT_ONCE, Store};
 use crate::api::Front;
 
 const WITH_GROUPS: Duration = Duration::from_secs(5);
@@ -25,16 +28,31 @@ const LEAST_PAUSE: Duration = Duration::from_millis(500);
 /// Any beyond these, in order of name, are left out.
 const MOST_GROUPS: usize = 50_000;
 
+#[derive(Clone, Copy)]
 struct Group {
-    name: String,
-    lag_ms: u64,
+    lag: Duration,
     members: usize,
+    as_of: Instant,
+}
+
+/// By name.
+type Groups = BTreeMap<String, Group>;
+
+impl Group {
+    /// `None` if its shard could not be read.
+    fn of(listed: &v1::Group) -> Option<Group> {
+        let (lag, members) = (Duration::from_millis(listed.lag_ms), listed.members.len());
+        listed.definition.is_some().then(|| Group { lag, members, as_of: Instant::now() })
+    }
+
+    fn grown(self) -> Group {
+        Group { lag: self.lag + self.as_of.elapsed(), as_of: Instant::now(), ..self }
+    }
 }
 
 #[derive(Default)]
 pub struct GroupMetrics {
-    /// With when they were read.
-    groups: Mutex<Option<(Instant, Vec<Group>)>>,
+    groups: Mutex<Groups>,
     may_have_changed: Notify,
 }
 
@@ -43,20 +61,17 @@ impl GroupMetrics {
         self.may_have_changed.notify_one();
     }
 
-    /// In seconds. While they cannot be read, they grow.
+    /// In seconds.
     pub fn lags(&self) -> Vec<(String, u64)> {
-        self.each(|group, age| {
-            (Duration::from_millis(group.lag_ms) + age.saturating_sub(WITH_GROUPS)).as_secs()
-        })
+        self.each(|group| group.lag.as_secs())
     }
 
     pub fn members(&self) -> Vec<(String, u64)> {
-        self.each(|group, _| group.members as u64)
+        self.each(|group| group.members as u64)
     }
 
-    fn each(&self, value: impl Fn(&Group, Duration) -> u64) -> Vec<(String, u64)> {
-        let Some((read_at, groups)) = &*self.groups.lock() else { return Vec::new() };
-        groups.iter().map(|it| (it.name.clone(), value(it, read_at.elapsed()))).collect()
+    fn each(&self, value: impl Fn(&Group) -> u64) -> Vec<(String, u64)> {
+        self.groups.lock().iter().map(|(name, group)| (name.clone(), value(group))).collect()
     }
 }
 
@@ -75,32 +90,57 @@ pub async fn keep_up_to_date(front: Arc<Front>) {
     let (metrics, mut client) = (&front.metrics.groups, None);
     let tend = async {
         loop {
-            let pause = if metrics.groups.lock().is_some() { WITH_GROUPS } else { WITH_NONE };
-            _ = timeout(pause, metrics.may_have_changed.notified()).await;
-            if let Ok(groups) = read(&front, &mut client).await {
-                // Its connections are kept only while they are of use.
-                client.take_if(|_| groups.is_empty());
-                *metrics.groups.lock() = (!groups.is_empty()).then(|| (Instant::now(), groups));
-            }
+            let pause = match look(&front, &mut client).await {
+                Ok(Looked::AtAnEmptyList) => WITH_NONE,
+                _ => WITH_GROUPS,
+            };
+            // Its connections are kept only while they are of use.
+            client.take_if(|_| metrics.groups.lock().is_empty());
             sleep(LEAST_PAUSE).await;
+            _ = timeout(pause, metrics.may_have_changed.notified()).await;
         }
     };
     front.closing.run_until_cancelled(tend).await;
 }
 
-async fn read(front: &Front, kept: &mut Option<Arc<Client>>) -> Result<Vec<Group>, Error> {
-    let membership = front.membership()?;
+enum Looked {
+    AtAnEmptyList,
+    AtGroups,
+    /// This node does not hold the list.
+    Nowhere,
+}
+
+async fn look(front: &Front, kept: &mut Option<Arc<Client>>) -> Result<Looked, Error> {
+    let (membership, shown) = (front.membership()?, &front.metrics.groups.groups);
     let (map, us) = (&membership.map, membership.node);
     let shard = map.tokens().shard_of(GROUPS_PREFIX.as_bytes());
     if map.format() < FormatVersion::V7 || map.possible_voters(shard).all(|it| it != us) {
-        return Ok(Vec::new());
+        shown.lock().clear();
+        return Ok(Looked::Nowhere);
     }
     let client = kept.insert(front.own_client.get(&membership).await?);
-    let mut groups = Vec::new();
-    let take = |it: flotilla_proto::v1::Group| {
-        groups.push(Group { name: it.name, lag_ms: it.lag_ms, members: it.members.len() });
+    let (mut groups, mut looked) = (Groups::new(), Looked::AtAnEmptyList);
+    let take = |it: v1::Group| {
+        // Members cannot save while their group's shard is down, so its lag grows.
+        let last = || shown.lock().get(&it.name).copied().map(Group::grown);
+        let group = Group::of(&it).or_else(last);
+        groups.extend(group.map(|group| (it.name, group)));
+        looked = Looked::AtGroups;
         if groups.len() < MOST_GROUPS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     };
-    _ = store::list(client, |_| true, take).await?;
-    Ok(groups)
+    let listed = store::list(client, |_| true, take).await;
+    if listed.is_err() {
+        // It may be this node that is cut off, so it says nothing of a group that it cannot read.
+        let names = Vec::from_iter(shown.lock().keys().cloned());
+        let read = |name: String| Store::new(client.clone(), &name).describe();
+        let mut reads = stream::iter(names).map(read).buffer_unordered(GROUPS_READ_AT_ONCE);
+        groups.clear();
+        while let Some(read) = reads.next().await {
+            groups.extend(
+                read.ok().flatten().and_then(|it| Some((it.name.clone(), Group::of(&it)?))),
+            );
+        }
+    }
+    *shown.lock() = groups;
+    listed.map(|_| looked)
 }

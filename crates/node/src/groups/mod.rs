@@ -74,11 +74,18 @@ impl Caller {
         })
     }
 
-    pub async fn list(self, _: v1::ListGroupsRequest) -> Result<v1::ListGroupsReply, Error> {
+    pub async fn list(self, request: v1::ListGroupsRequest) -> Result<v1::ListGroupsReply, Error> {
         self.front.metrics.groups.look_again();
         let may_see = |partition: &[u8]| {
             self.context.pass.as_ref().is_none_or(|it| it.allows(Role::Read, partition))
         };
+        if let Some(name) = request.group {
+            let is_listed =
+                check_name("group", &name).is_ok() && may_see(&store::partition_of(&name));
+            let store = Store::new(self.client().await?, &name);
+            let group = if is_listed { store.describe().await? } else { None };
+            return Ok(v1::ListGroupsReply { groups: Vec::from_iter(group) });
+        }
         let (mut groups, mut permit) = (Vec::new(), self.context.buffers.permit());
         let take = |group: v1::Group| {
             let room = grow(&mut permit, bytes_of(&group));

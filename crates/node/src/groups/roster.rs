@@ -24,6 +24,11 @@ pub enum Step {
 }
 
 impl Roster {
+    /// Whether another member is at work. One that is busy and has no slices is new, or is about to lose its lease.
+    pub fn has_workers_beside(&self, key: &Bytes) -> bool {
+        self.members.iter().any(|(other, it)| other != key && !(it.busy && it.slices.is_empty()))
+    }
+
     /// For a member that is between two batches. Busy members keep what they have, and the others share the rest
     /// evenly. So no slice waits for a member that is busy with others.
     pub fn step_for(&self, key: &Bytes) -> Step {

@@ -46,17 +46,24 @@ const MADE_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
 /// A member that is not renewed for this long, by its group's shard, loses its slices.
 pub const LEASE: Duration = Duration::from_secs(4);
 /// So that one page has the whole roster, from one moment.
-const MOST_MEMBERS: usize = 512;
+pub const MOST_MEMBERS: usize = 512;
 const MOST_SLICES: u32 = 256;
 /// Each of these is well above what any group stores: in one key of its roster, under one prefix, and for one shard.
 const MOST_ENTRY_BYTES: usize = 4 << 10;
 const MOST_SCANNED_BYTES: usize = 512 << 10;
 const MOST_POSITION_BYTES: usize = 16 << 10;
-const GROUPS_READ_AT_ONCE: usize = 16;
+pub const GROUPS_READ_AT_ONCE: usize = 16;
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// By shard.
 pub type Positions = HashMap<u32, Bytes>;
+
+pub enum Joined {
+    /// That of the member's key.
+    Version(u64),
+    Raced,
+    Full,
+}
 
 pub struct Store<P = Arc<Client>> {
     client: P,
@@ -132,19 +139,19 @@ impl<P: surroundings::Partitions> Store<P> {
         self.client.write(self.partition(), guards, mutations).await
     }
 
-    /// Returns the version of the member's key, or `None` if it must try again.
     pub async fn join(
         &self,
         definition: &GroupDefinition,
         lease: Mutation,
-    ) -> Result<Option<u64>, Error> {
+    ) -> Result<Joined, Error> {
         // It may have been deleted, and made again.
         let roster = self.roster().await?.filter(|it| it.definition == *definition);
         let roster = roster.ok_or(Error::DeadlinePassed)?;
         if roster.members.len() >= MOST_MEMBERS {
-            return Err(Error::Invalid(format!("a group can have at most {MOST_MEMBERS} members")));
+            return Ok(Joined::Full);
         }
-        unless_raced(self.write(vec![roster.unchanged()], vec![lease, roster.turn()]).await)
+        let written = self.write(vec![roster.unchanged()], vec![lease, roster.turn()]).await;
+        Ok(unless_raced(written)?.map_or(Joined::Raced, Joined::Version))
     }
 
     /// A cursor of the cluster that this one was restored from counts as none.
@@ -387,7 +394,7 @@ impl Store {
         Ok(present)
     }
 
-    async fn describe(self) -> Result<Option<v1::Group>, Error> {
+    pub async fn describe(self) -> Result<Option<v1::Group>, Error> {
         let roster = match self.roster().await {
             Ok(None) => return Ok(None),
             // It is listed with no slices, so that it can be seen and deleted, and hides no other.
@@ -422,6 +429,16 @@ fn unless_raced<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
+/// A group whose shard is down hides no other. Its lag is the longest there can be, so that nobody takes it for low.
+async fn describe_or_name(client: Arc<Client>, name: String) -> Result<Option<v1::Group>, Error> {
+    match Store::new(client, &name).describe().await {
+        Err(error) if !matches!(error, Error::Overloaded(_)) => {
+            Ok(Some(v1::Group { name, lag_ms: WallTime::now().0, ..v1::Group::default() }))
+        }
+        outcome => outcome,
+    }
+}
+
 /// Gives `take` each group whose partition the caller `may_see`, until it breaks. Any user may make any number of them.
 pub async fn list<B>(
     client: &Arc<Client>,
@@ -435,7 +452,7 @@ pub async fn list<B>(
         let is_wanted =
             |it: &String| super::check_name("group", it).is_ok() && may_see(&partition_of(it));
         let names = Vec::from_iter(names.filter(is_wanted));
-        let read = |name| Store { client: client.clone(), name }.describe();
+        let read = |name| describe_or_name(client.clone(), name);
         let mut groups = stream::iter(names).map(read).buffered(GROUPS_READ_AT_ONCE);
         while let Some(group) = groups.try_next().await? {
             if let Some(ended @ ControlFlow::Break(_)) = group.map(&mut take) {

@@ -65,6 +65,9 @@ pub trait Feed {
 
     /// The batches so far have had every change from before about then.
     fn drained_at(&self) -> Option<Instant>;
+
+    /// Whether it awaits a reply in place of one that was thrown away.
+    fn is_reading_again(&self) -> bool;
 }
 
 impl Partitions for Arc<Client> {
@@ -145,5 +148,9 @@ impl Feed for Changes {
 
     fn drained_at(&self) -> Option<Instant> {
         Changes::drained_at(self)
+    }
+
+    fn is_reading_again(&self) -> bool {
+        Changes::is_reading_again(self)
     }
 }

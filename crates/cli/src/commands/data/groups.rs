@@ -41,7 +41,7 @@ impl Args {
         } else if self.delete {
             return client.delete_group(name).await?.then_some(()).ok_or_else(missing);
         }
-        let mut groups = client.groups().await?;
+        let mut groups = client.list_groups(self.group.clone()).await?;
         groups.retain(|it| self.group.is_none() || it.name == name);
         if self.group.is_some() && groups.is_empty() {
             return Err(missing());
@@ -58,7 +58,9 @@ impl Args {
 }
 
 fn to_json(Group { name, definition, members, lag_ms }: &Group) -> Value {
-    let GroupDefinition { prefix, log, slices } = definition.clone().unwrap_or_default();
+    let Some(GroupDefinition { prefix, log, slices }) = definition.clone() else {
+        return json!({ "name": name, "unavailable": true });
+    };
     let member = |GroupMember { name, node, slices, busy }: &GroupMember| json!({ "name": name, "node": node, "slices": slices, "busy": busy });
     let (members, lag) = (Vec::from_iter(members.iter().map(member)), *lag_ms as f64 / 1000.0);
     let mut object =
@@ -71,7 +73,10 @@ fn to_json(Group { name, definition, members, lag_ms }: &Group) -> Value {
 fn to_text(groups: &[Group], with_members: bool) -> Vec<u8> {
     let mut text = b"GROUP\tMEMBERS\tLAG\tPREFIX\tLOG\n".to_vec();
     for Group { name, definition, members, lag_ms } in groups {
-        let GroupDefinition { prefix, log, slices } = definition.clone().unwrap_or_default();
+        let Some(GroupDefinition { prefix, log, slices }) = definition.clone() else {
+            text.extend(line_of(&[name, "?", "unavailable", "", ""].map(str::as_bytes)));
+            continue;
+        };
         let [count, lag] = [members.len().to_string(), format!("{} s", lag_ms / 1000)];
         let log = log.unwrap_or_default();
         text.extend(line_of(&[name.as_bytes(), count.as_bytes(), lag.as_bytes(), &prefix, &log]));

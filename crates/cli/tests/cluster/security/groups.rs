@@ -127,7 +127,7 @@ async fn calls_of_groups_and_changes_of_rules_count_toward_their_users_ceiling()
     let groups = || GroupsClient::new(channel.clone());
     let group = || "push".to_string();
     let call = async |kind| match kind {
-        0 => groups().list_groups(v1::ListGroupsRequest {}).await.err(),
+        0 => groups().list_groups(v1::ListGroupsRequest::default()).await.err(),
         1 => groups()
             .reset_group(v1::ResetGroupRequest { group: group(), ..Default::default() })
             .await

@@ -36,6 +36,8 @@ struct World {
     /// How likely each kind of fault is, at each chance.
     store_faults: f64,
     node_faults: f64,
+    /// Every write's reply takes this much longer.
+    write_time: Duration,
     /// The group's partition, with each key's expiry.
     keys: BTreeMap<Bytes, (Item, Option<Instant>)>,
     counter: u64,
@@ -261,7 +263,12 @@ impl Partitions for Model {
         guards: Vec<Guard>,
         mutations: Vec<Mutation>,
     ) -> Result<u64, Error> {
-        self.call(move |world| world.apply(&guards, mutations)).await
+        let outcome = self.call(move |world| world.apply(&guards, mutations)).await;
+        let write_time = self.0.lock().write_time;
+        if !write_time.is_zero() {
+            sleep(write_time).await;
+        }
+        outcome
     }
 }
 
@@ -327,11 +334,16 @@ impl Feed for Counting {
     fn drained_at(&self) -> Option<Instant> {
         None
     }
+
+    fn is_reading_again(&self) -> bool {
+        false
+    }
 }
 
 fn new_model(dice: StdRng, store_faults: f64, node_faults: f64) -> Model {
-    let (began, (keys, done, seen)) = (Instant::now(), Default::default());
-    let mut world = World { dice, began, store_faults, node_faults, keys, counter: 0, done, seen };
+    let (began, (keys, done, seen, write_time)) = (Instant::now(), Default::default());
+    let mut world =
+        World { dice, began, store_faults, node_faults, write_time, keys, counter: 0, done, seen };
     let definition = GroupDefinition { slices: SLICES, ..GroupDefinition::default() };
     world.apply(&[], vec![Roster { definition, ..Roster::default() }.turn()]).unwrap();
     Model(Arc::new(Mutex::new(world)))
@@ -368,7 +380,7 @@ async fn a_slow_workers_batch_has_every_shard_that_is_being_read_for_it() {
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     tokio::spawn(model.clone().serve(queue, worker));
     let mut shards_given = Vec::new();
-    while shards_given.len() < 10 {
+    while shards_given.len() < 11 {
         let (changes, v1::ConsumeReply { batch, .. }) = replies.recv().await.unwrap();
         if batch > 0 {
             sleep(Duration::from_millis(700)).await;
@@ -379,5 +391,73 @@ async fn a_slow_workers_batch_has_every_shard_that_is_being_read_for_it() {
             requests.send(Kind::Acknowledge(batch)).unwrap();
         }
     }
-    assert_eq!(shards_given, [SHARDS as usize; 10]);
+    // The first is sent before the worker has been slow.
+    assert_eq!(shards_given[1..], [SHARDS as usize; 10]);
+}
+
+fn start_member(model: &Model) -> (UnboundedSender<Kind>, UnboundedReceiver<Reply>) {
+    let ((requests, queue), (worker, replies)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    tokio::spawn(model.clone().serve(queue, worker));
+    (requests, replies)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_fails_every_batch_and_joins_again_at_once_holds_up_no_slice() {
+    let model = new_model(StdRng::seed_from_u64(0), 0.0, 0.0);
+    let sound = async {
+        let (requests, mut replies) = start_member(&model);
+        while let Some((changes, v1::ConsumeReply { batch, .. })) = replies.recv().await {
+            changes.iter().for_each(|it| model.0.lock().done[it.token.0 as usize] = it.version);
+            (batch > 0).then(|| requests.send(Kind::Acknowledge(batch)));
+        }
+    };
+    let failing = async {
+        loop {
+            let (requests, mut replies) = start_member(&model);
+            while let Some((changes, v1::ConsumeReply { batch, .. })) = replies.recv().await
+                && changes.is_empty()
+            {
+                (batch > 0).then(|| requests.send(Kind::Acknowledge(batch)));
+            }
+            sleep(2 * ROUND).await;
+            drop(requests);
+            while replies.recv().await.is_some() {}
+        }
+    };
+    let judge = async {
+        for _ in 0..8 {
+            let records = model.0.lock().records();
+            sleep(PATIENCE + LEASE).await;
+            assert!(model.0.lock().done.iter().all(|&it| it >= records), "a slice is held up");
+        }
+    };
+    tokio::select! { biased; () = judge => {}, never = failing => never, () = sound => panic!("it has ended") }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_group_takes_a_member_in_place_of_one_whose_node_has_died_and_otherwise_refuses_it()
+{
+    for are_alive in [false, true] {
+        let model = new_model(StdRng::seed_from_u64(0), 0.0, 0.0);
+        let others = (0..MOST_MEMBERS as u64).map(store::member_key).map(|key| match are_alive {
+            true => Mutation::Put { key, value: Bytes::new() },
+            false => store::lease(&key, &GroupMember::default()),
+        });
+        model.0.lock().apply(&[], others.collect()).unwrap();
+        let (_requests, mut replies) = start_member(&model);
+        assert_eq!(replies.recv().await.is_none(), are_alive);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_whose_writes_are_slow_still_notices_that_its_worker_has_gone() {
+    let model = new_model(StdRng::seed_from_u64(0), 0.0, 0.0);
+    let (requests, mut replies) = start_member(&model);
+    replies.recv().await.unwrap();
+    model.0.lock().write_time = LEASE * 5 / 8;
+    sleep(2 * ROUND).await;
+    drop(requests);
+    sleep(PATIENCE + LEASE).await;
+    assert_eq!(model.0.lock().slices_of(b"roster/member/"), [0; 0]);
 }
