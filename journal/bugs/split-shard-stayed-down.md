@@ -42,4 +42,4 @@ A fenced replica takes no snapshot under its own id. No stored or sent format ch
 
 The false vouch still serves old values until A returns, and `recover` keeps only one history: `false-vouch`.
 A's copy went unnoticed if the leader no longer knew of the leap: after 32 terms, or if it was itself made from a snapshot or rebased. From format 7 on [the shard's state keeps the last 16](../decisions/leaps-and-skips.md#the-leap-of-terms).
-It still goes if its shard has been rebuilt elsewhere, if that one append is lost and the snapshot is not, or if a slow node restarts between its vouch and the election.
+It also went [if its shard had been rebuilt elsewhere, or that one append was lost](lost-writes-went-unannounced.md), or [if a slow node restarted between its vouch and the election](restart-forgot-a-leap.md).

@@ -79,6 +79,6 @@ It now asks about all of them. Test: `a_follower_keeps_the_writes_of_a_false_vou
 - A reader that saw lost writes now gets an error. So does one that makes positions up in a shard that has skipped.
 - A backup of format 7 needs a cluster of format 7.
 - Before finalizing, a shard that is idle through a node's restart skips when that node leads it again.
-- A replica counts as continuous when it founds its group on a proved disk. Copies of all disks and stamps from the moment between `init`'s map and that founding would not skip.
+- A replica counts as continuous when it founds its group on a proved disk. Copies of all disks and stamps from the moment between `init`'s map and that founding would not skip. [That has been fixed since](../bugs/copies-from-the-founding-repeated-versions.md).
 
 The ten years are a test: `ten_years_of_a_failover_each_hour_and_a_restart_each_day_use_a_hundredth_of_javascripts_numbers`.

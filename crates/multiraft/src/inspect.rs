@@ -337,7 +337,11 @@ fn change(serial: Serial, record: Record) -> Option<Change> {
         Record::Removed => Change::Removed,
         Record::Rebased(base, _) => Change::Rebased { base: entry_id(base) },
         Record::Refilled(_, applied) => Change::Refilled { applied: entry_id(applied) },
-        Record::Doubts(_) | Record::Promoted(_) | Record::Fenced(_) | Record::OwesSkip => {
+        Record::Doubts(_)
+        | Record::Promoted(_)
+        | Record::Fenced(_)
+        | Record::OwesSkip
+        | Record::Unproven(_) => {
             return None;
         }
     })

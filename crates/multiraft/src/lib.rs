@@ -42,8 +42,8 @@ pub use api::report::{
     CatchUpReport, Condition, Counters, Kept, LoanReport, PeerReport, Pledge, Report, ShardReport,
 };
 pub use api::{
-    Channel, Cores, Frame, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES, MalformedCommand,
-    OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
+    Channel, Cores, Frame, GivenUp, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES,
+    MalformedCommand, OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
 };
 pub use balance::{Capacity, LeaderChanges, Reason};
 pub use catch_up::MAX_SNAPSHOT_CREDIT_BYTES;

@@ -17,6 +17,7 @@ mod config;
 mod driver;
 mod feed;
 mod give_up;
+mod given_up;
 mod groups;
 mod lifecycle;
 mod os;
@@ -25,6 +26,7 @@ mod server;
 mod subscribe;
 mod telemetry;
 mod transport;
+pub mod write_json;
 
 pub use config::{Config, ConfigError};
 pub use lifecycle::stamp_places::FILE as STAMP_PLACES_FILE;

@@ -1,5 +1,6 @@
 //! Runs the node's [`Purger`], beside the host.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::driver::HostHandle;
+use crate::given_up;
 use crate::os::clock;
 use crate::telemetry::metrics::Metrics;
 
@@ -57,7 +59,9 @@ impl Purges {
         let (mut was_overdue, mut last_step) = (false, "");
         loop {
             let disk = disk.clone();
-            let found = tokio::task::spawn_blocking(move || set_aside::exists(&*disk)).await;
+            let look =
+                move || io::Result::Ok(set_aside::exists(&*disk)? || given_up::exists(&*disk)?);
+            let found = tokio::task::spawn_blocking(look).await;
             let files = Files {
                 engine: &*engine,
                 log: &log,

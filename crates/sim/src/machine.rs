@@ -333,6 +333,9 @@ impl Sim {
             counters: Counters::default(),
             turns: 0,
         });
+        if boot > 1 || node == CLONE {
+            self.machines[node].running().host.note_late_founding();
+        }
         // The host founds replicas only if the map names this very disk, and only once.
         self.give(node, Input::Map(self.founding_map.clone()));
         self.give(node, Input::Map(map));

@@ -41,6 +41,13 @@ pub(crate) enum Event {
     Feed,
 }
 
+/// What nodes have told their operator about histories that differ.
+#[derive(Default)]
+pub struct Alarms {
+    pub split: Vec<(NodeId, ShardId)>,
+    pub given_up: Vec<(NodeId, flotilla_types::Write)>,
+}
+
 pub struct Sim {
     pub(crate) seed: Seed,
     pub(crate) shape: Shape,
@@ -69,6 +76,7 @@ pub struct Sim {
     pub(crate) history: History,
     pub(crate) groups: Groups,
     pub(crate) coverage: Coverage,
+    pub alarms: Alarms,
     pub(crate) trace: Trace,
 }
 
@@ -111,6 +119,7 @@ impl Sim {
             history: History::default(),
             groups: Groups::default(),
             coverage: Coverage::default(),
+            alarms: Alarms::default(),
             trace,
             dice,
             shape,

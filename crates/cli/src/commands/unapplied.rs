@@ -9,11 +9,9 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use flotilla_control::{Keeper, Unapplied};
+use flotilla_node::write_json::write_json;
 use flotilla_shard::Command;
-use flotilla_types::{Condition, Guard, Mutation, NodeId, ShardId, WallTime};
-use serde_json::{Value, json};
-
-use super::data::show::set_bytes;
+use flotilla_types::{NodeId, ShardId, WallTime};
 
 #[derive(Debug)]
 pub struct Files {
@@ -48,14 +46,7 @@ impl Files {
             let Some(write) = Command::to_write(command).map_err(io::Error::other)? else {
                 continue;
             };
-            let mut line = json!({
-                "index": index,
-                "committed": index <= committed,
-                "guards": Value::from_iter(write.guards.iter().map(guard_json)),
-                "steps": Value::from_iter(write.mutations.iter().map(step_json)),
-            });
-            set_bytes(&mut line, "partition", &write.partition);
-            writeln!(text, "{line}")?;
+            writeln!(text, "{}", write_json(index, index <= committed, &write))?;
             indexes.push(index);
         }
         let (Some(&first_index), Some(&last_index)) = (indexes.first(), indexes.last()) else {
@@ -89,54 +80,4 @@ impl Keeper for Files {
             io::Error::other(format!("{error}, in {} (see --save-to)", self.directory.display()))
         })
     }
-}
-
-fn guard_json(Guard { key, condition }: &Guard) -> Value {
-    let mut guard = match condition {
-        Condition::Absent => json!({ "step": "if-absent" }),
-        Condition::Exists => json!({ "step": "if-exists" }),
-        Condition::Version(version) => json!({ "step": "if-version", "version": version }),
-        Condition::Below(number) => json!({ "step": "if-below", "number": number }),
-        Condition::LogEndsAt(position) => json!({ "step": "if-ends-at", "position": position }),
-    };
-    set_bytes(&mut guard, "name", key);
-    guard
-}
-
-/// Steps have the names that `flotilla batch` gives them.
-fn step_json(mutation: &Mutation) -> Value {
-    use Mutation::*;
-    let (step, name, value, mut object) = match mutation {
-        Put { key, value } => ("put", Some(key), Some(value), json!({})),
-        PutWithTtl { key, value, ttl } => {
-            ("put-ttl", Some(key), Some(value), json!({ "ttl_ms": ttl.as_millis() as u64 }))
-        }
-        Delete { key } => ("delete", Some(key), None, json!({})),
-        Increment { key, delta } => ("increment", Some(key), None, json!({ "delta": delta })),
-        Append { log, record } => ("append", Some(log), Some(record), json!({})),
-        AppendAt { log, record, time } => {
-            ("append", Some(log), Some(record), json!({ "time_ms": time.0 }))
-        }
-        Erase { log, position } => ("erase", Some(log), None, json!({ "position": position })),
-        Replace { log, position, record } => {
-            ("replace", Some(log), Some(record), json!({ "position": position }))
-        }
-        Trim { log, before } => ("trim", Some(log), None, json!({ "position": before })),
-        SetMaxAge { log, max_age } => (
-            "max-age",
-            Some(log),
-            None,
-            json!({ "age_ms": max_age.map(|it| it.as_millis() as u64) }),
-        ),
-        DropLog { log } => ("drop-log", Some(log), None, json!({})),
-        DropKeys { prefix } => ("drop-prefix", Some(prefix), None, json!({})),
-        DropPartition => ("drop-partition", None, None, json!({})),
-        // The backup has its bytes, and `restore --partition` carries on when it is run again.
-        Restore { log, .. } => ("restore", Some(log), None, json!({})),
-    };
-    object["step"] = step.into();
-    for (field, bytes) in [("name", name), ("value", value)] {
-        bytes.inspect(|bytes| set_bytes(&mut object, field, bytes));
-    }
-    object
 }

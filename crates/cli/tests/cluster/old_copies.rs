@@ -16,6 +16,33 @@ async fn topic(cluster: &Cluster) -> String {
     cluster.run("get lobby topic").await.text().trim().into()
 }
 
+#[tokio::test]
+async fn the_last_write_before_a_false_vouch_is_saved_and_announced_when_its_node_returns() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, 1).await;
+    cluster.run("put lobby topic old").await.text();
+    cluster.await_whole().await;
+    cluster.kill(1..3);
+    cluster.shell("cp -a node-1 copy").await;
+    cluster.restart(1);
+    cluster.run("put lobby topic forgotten").await.text();
+    cluster.kill([0]);
+    cluster.cut_power([1]);
+    cluster.shell("rm -r node-1; mv copy node-1").await;
+    (1..3).for_each(|node| cluster.restart(node));
+    await_node(&cluster, 2, |it| it.waits_for == [1]).await;
+    cluster.run("vouch 2 --yes").await.text();
+    assert_eq!(topic(&cluster).await, "old");
+
+    cluster.restart(0);
+    let is_told = || cluster.log_text(0).contains("committed different writes");
+    eventually("node 1 says so", async || is_told()).await;
+    // A checkpoint may have recorded the commit, and then it keeps its whole copy.
+    if !cluster.log_text(0).contains("This copy is quarantined") {
+        cluster.shell("grep -q forgotten node-0/given-up/*.jsonl").await;
+    }
+}
+
 async fn alone() -> Cluster {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;

@@ -98,6 +98,7 @@ impl Recovery {
                 Ok(entries) => {
                     let commands = BTreeMap::from_iter(entries.commands);
                     let Some((&last, _)) = commands.last_key_value() else { return Ok(()) };
+                    let committed = if entries.are_unproven { 0 } else { committed };
                     let kept = keeper.keep(Unapplied { shard, node, commands, committed });
                     kept.map_err(|error| error.to_string())?;
                     (index, advanced_at) = (last, Instant::now());

@@ -233,6 +233,8 @@ pub struct Output {
     pub malformed: Vec<MalformedCommand>,
     /// Replicas that have fenced themselves, since that node has committed other entries of their shard.
     pub split: Vec<(ShardId, NodeId)>,
+    /// To save for the operator before `batch` is written, which may take them out of the log.
+    pub given_up: Vec<GivenUp>,
     /// [`Supervisor::neighbours`](crate::Supervisor::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
@@ -250,6 +252,17 @@ pub struct Output {
     /// Said after a start or a doubt: the node is durably a full member of all its groups. A strict rejoin
     /// is then over, and the files of an earlier incarnation are no longer needed.
     pub healed: bool,
+}
+
+/// Writes that a replica had logged, and that its shard has gone on without since a vouch. They may have been
+/// acknowledged if that vouch was false.
+#[derive(Clone, Debug)]
+pub struct GivenUp {
+    pub shard: ShardId,
+    /// The node whose log lacks them.
+    pub other: NodeId,
+    /// Each with the index of its entry.
+    pub writes: Vec<(u64, flotilla_types::Write)>,
 }
 
 pub struct Frame {

@@ -3,6 +3,7 @@
 //! ```text
 //! log-only  reason: u8, base (term, index), the state's last entry (term, index), the tail's slot
 //! doubts    count, (node, serial, index) * count
+//! unproven  the index before, entries. From version 8
 //! segment   the term of the entry before, entries
 //! ```
 
@@ -28,6 +29,26 @@ pub struct LogOnly {
     pub state: EntryId,
     /// Where its state lay at first.
     pub tail: Slot,
+}
+
+/// Entries that a rebase took out of a log, which could not tell whether they were committed. They may have been
+/// acknowledged, and this may be their last copy, so `recover` saves them.
+#[derive(Clone, Debug)]
+pub struct Unproven {
+    pub after: LogIndex,
+    pub entries: Run,
+}
+
+impl Unproven {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.after.encode(out);
+        self.entries.as_slice().encode(out);
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<Unproven, Malformed> {
+        let after = LogIndex::decode(input)?;
+        Ok(Unproven { after, entries: Run::decode(input)?.iter().collect() })
+    }
 }
 
 /// `peer` may be log-only, until it says that it is complete as far as `index`.

@@ -12,13 +12,14 @@
 //!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
 //!   8 promoted   index                         (its doubts allow for the entry that made it a voter)
 //!   9 owes skip  term, or 0                    (release 0.3 wrote it. It is passed over, since every restart owes one)
+//!  10 unproven   unproven                      (what the rebase just before took out of its log. From version 8)
 //!
 //! entries that begin a term take three records, which are read as one
 //!   1            the term of the entry before them, 1, 0
 //!   1 vote       the vote as it stands, for a reader that takes the first for a vote
 //!   2 entries
 //!
-//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [255, owes skip], [log-only], [fenced: 1]]]
+//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [255, owes skip], [254, unproven], [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     incarnation: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot, [horizon of purges]
@@ -34,7 +35,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Incarnation, NodeId, ShardId, TokenRange};
 
 use super::batch::for_each_record;
-use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
+use super::log_only::{Doubt, LogOnly, Unproven, decode_doubts, encode_doubts};
 use super::run::Run;
 use super::{counter, history};
 use crate::Horizon;
@@ -50,8 +51,9 @@ pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
 /// There is no such record while there are none. An earlier version ignores it.
 pub const LENDERS_KEY: u64 = SavedNode::KEY + 2;
 
-/// No saved log-only state begins so.
+/// No saved log-only state begins with either.
 const OWES_SKIP: u8 = 255;
+const UNPROVEN: u8 = 254;
 
 /// In place of a candidate. No replica has the serial 0.
 const NAMES_TERM_BEFORE: ReplicaId = ReplicaId { node: NodeId(1), serial: 0 };
@@ -78,6 +80,7 @@ pub struct Image {
     pub doubts: Vec<Doubt>,
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
+    pub unproven: Option<Unproven>,
     /// Of the last promotion that the log has a record of. A checkpoint does not save it.
     pub promoted_at: LogIndex,
 }
@@ -93,6 +96,7 @@ pub struct ImageRef<'a> {
     pub doubts: &'a [Doubt],
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
+    pub unproven: Option<&'a Unproven>,
 }
 
 /// A shard's record in a checkpoint.
@@ -140,6 +144,7 @@ pub enum Record<'a> {
     Fenced(bool),
     Promoted(LogIndex),
     OwesSkip,
+    Unproven(Box<Unproven>),
 }
 
 /// Appends records about one replica.
@@ -201,6 +206,10 @@ impl<'a> RecordWriter<'a> {
         index.encode(self.begin(8));
     }
 
+    pub fn unproven(self, unproven: &Unproven) {
+        unproven.encode(self.begin(10));
+    }
+
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -256,6 +265,7 @@ impl<'a> Record<'a> {
             7 => Record::Fenced(input.byte()? != 0),
             8 => Record::Promoted(LogIndex::decode(input)?),
             9 => Term::decode(input).map(|_| Record::OwesSkip)?,
+            10 => Record::Unproven(Box::new(Unproven::decode(input)?)),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -305,9 +315,22 @@ impl Image {
             ref doubts,
             log_only,
             fenced,
+            ref unproven,
             promoted_at: _,
         } = *self;
-        ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only, fenced }
+        let unproven = unproven.as_ref();
+        ImageRef {
+            slot,
+            tokens,
+            vote,
+            commit,
+            membership,
+            entries,
+            doubts,
+            log_only,
+            fenced,
+            unproven,
+        }
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
@@ -329,6 +352,7 @@ impl Image {
             doubts: vec![],
             log_only: None,
             fenced: false,
+            unproven: None,
             promoted_at: LogIndex::ZERO,
         })
     }
@@ -347,6 +371,10 @@ impl Saved {
             }
             if has_more {
                 encode_doubts(image.doubts, &mut out);
+                if let Some(unproven) = image.unproven {
+                    out.push(UNPROVEN);
+                    unproven.encode(&mut out);
+                }
                 image.log_only.inspect(|it| it.encode(&mut out));
                 out.extend(image.fenced.then_some(1));
             }
@@ -366,6 +394,10 @@ impl Saved {
             if let Some(rest) = input.0.strip_prefix(&[OWES_SKIP]) {
                 input.0 = rest;
                 Term::decode(input)?;
+            }
+            if let Some(rest) = input.0.strip_prefix(&[UNPROVEN]) {
+                input.0 = rest;
+                image.unproven = Some(Unproven::decode(input)?);
             }
             // The one takes several bytes, and the other just one.
             image.log_only = (input.0.len() > 1).then(|| LogOnly::decode(input)).transpose()?;
@@ -453,6 +485,9 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             Record::Fenced(false) => "is no longer fenced".into(),
             Record::Promoted(index) => format!("became a voter at entry {index}"),
             Record::OwesSkip => "may await a skip".into(),
+            Record::Unproven(it) => {
+                format!("keeps {} entries after entry {}", it.entries.as_slice().len(), it.after)
+            }
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
             Record::Refilled(slot, applied) => {
@@ -490,10 +525,38 @@ mod tests {
                 doubts: &[],
                 log_only: None,
                 fenced: false,
+                unproven: None,
             };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }
+    }
+
+    #[test]
+    fn unproven_entries_keep_their_bytes() {
+        let entries =
+            Run::from_iter([Entry { term: Term(2), kind: EntryKind::Command, data: b"hi" }]);
+        let (unproven, mut record) = (Unproven { after: LogIndex(3), entries }, Vec::new());
+        RecordWriter { out: &mut record, shard: ShardId(7), serial: 1 }.unproven(&unproven);
+        let [state, base] =
+            [(2, 3), (4, 9)].map(|(t, i)| EntryId { term: Term(t), index: LogIndex(i) });
+        let image = ImageRef {
+            slot: Slot(0),
+            tokens: TokenRange::ALL,
+            vote: Vote { term: base.term, candidate: None },
+            commit: base.index,
+            membership: &Membership::founding([(NodeId(1), Default::default())].into_iter()),
+            entries: &Entries::new(base),
+            doubts: &[],
+            log_only: Some(LogOnly::new(StopReason::Behind, state, Slot(0)).rebased(base)),
+            fenced: true,
+            unproven: Some(&unproven),
+        };
+        let saved = Saved::encode(1, BatchNo(5), Some(image));
+        let read = Saved::decode(&saved).unwrap().image.unwrap();
+        assert_eq!(Saved::encode(1, BatchNo(5), Some(read.as_ref())), saved);
+        let hex = [record, saved].map(|it| format!("{:x}\n", Bytes::from(it))).concat();
+        expect_test::expect_file!["../../tests/fixtures/v8/unproven.hex"].assert_eq(&hex);
     }
 
     #[test]

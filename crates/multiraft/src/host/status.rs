@@ -4,7 +4,7 @@ use flotilla_shard::{MaxAgeHistory, Read, SnapshotReader};
 use flotilla_types::{MaxAgeRules, Query, ShardId};
 
 use super::Host;
-use crate::{Pledge, Report, ShardReport, Worker};
+use crate::{Pledge, Report, ShardReport, StoredLog, Worker};
 
 impl Host {
     fn owner(&self, shard: ShardId) -> &Worker {
@@ -47,6 +47,10 @@ impl Host {
 
     pub fn snapshot(&mut self, shard: ShardId) -> Option<SnapshotReader> {
         self.supervisor.snapshot(&mut self.workers[self.supervisor.workers().owner(shard)], shard)
+    }
+
+    pub fn stored_log(&self, shard: ShardId, after: u64) -> Option<StoredLog> {
+        self.supervisor.stored_log(self.owner(shard), shard, after)
     }
 
     pub fn peek(&self, shard: ShardId, query: Query) -> Option<Read> {

@@ -430,7 +430,7 @@ impl fmt::Display for Holdup {
             }
             Holdup::Damage => write!(f, "some of its replicas have yet to be repaired"),
             Holdup::Disk => write!(f, "its disk is hung, or very slow"),
-            Holdup::SetAside => write!(f, "it keeps files in set-aside/"),
+            Holdup::SetAside => write!(f, "it keeps files in set-aside/ or given-up/"),
             Holdup::Recovery => write!(f, "it keeps its log for a recovery"),
             Holdup::Snapshots => write!(f, "it is receiving snapshots"),
         }

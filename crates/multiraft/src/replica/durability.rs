@@ -141,10 +141,14 @@ impl Replica {
             log_only: None,
             fenced: false,
             promoted_at: LogIndex::ZERO,
+            unproven: None,
         };
-        // A disk that lacks it is a copy only if its node cannot prove it current.
-        let is_continuous = env.suspicion.is_none();
-        Replica { is_continuous, ..Replica::start(shard, id, image, state, env, out) }
+        Replica::start(shard, id, image, state, env, out)
+    }
+
+    /// For a founder whose shard can have had no other history, and so need not skip any numbers.
+    pub fn begin_history(&mut self) {
+        self.is_continuous = true;
     }
 
     /// A replica made from a snapshot whose `state` is already durable. It takes the place of
@@ -170,6 +174,7 @@ impl Replica {
             log_only: None,
             fenced: false,
             promoted_at: LogIndex::ZERO,
+            unproven: None,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
             let later = earlier.entries().from(header.applied.index.next());
@@ -311,6 +316,7 @@ impl Replica {
             doubts: self.doubts.open(),
             log_only: self.log_only(),
             fenced: self.participation.is_fenced(),
+            unproven: self.stopped.as_ref().and_then(|it| it.unproven.as_ref()),
         }
     }
 

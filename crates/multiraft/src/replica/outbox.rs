@@ -15,7 +15,7 @@ use crate::raft_types::pool::Pool;
 use crate::replica::LastWrites;
 use crate::replica::trickle::Trickle;
 use crate::subscribe::registry::Registry;
-use crate::{Job, MalformedCommand, Map, Reply, Ticket};
+use crate::{GivenUp, Job, MalformedCommand, Map, Reply, Ticket};
 
 #[derive(Default)]
 pub struct Outbox {
@@ -75,6 +75,7 @@ pub struct Notes {
     pub statuses: Vec<(ShardId, ReplicaId, ReplicaStatus)>,
     /// Shards of which another member has just read all its state.
     pub readable_elsewhere: Vec<ShardId>,
+    pub given_up: Vec<GivenUp>,
     pub membership_changed: bool,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,

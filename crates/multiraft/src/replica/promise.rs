@@ -81,6 +81,7 @@ fn needs(body: &Body) -> OnDisk {
         Body::NotLeading
         | Body::Absent
         | Body::Removed
+        | Body::RemovedAfter { .. }
         | Body::Fenced
         | Body::Altered
         | Body::Continuous

@@ -163,12 +163,14 @@ impl Replay {
             Record::Vote(vote) => image.vote = vote,
             Record::Fenced(fenced) => image.fenced = fenced,
             Record::OwesSkip => {}
+            Record::Unproven(unproven) => image.unproven = Some(*unproven),
             Record::Promoted(index) => image.promoted_at = index,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,
             Record::Refilled(slot, applied) => {
                 self.next_slot = self.next_slot.max(slot.0.saturating_add(1));
                 (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
+                image.unproven = None;
             }
             Record::Rebased(base, membership) => {
                 // A tail that begins beyond the state is of no use to it.

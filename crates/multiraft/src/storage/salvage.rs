@@ -191,6 +191,7 @@ impl Salvage {
             | Record::Doubts(_)
             | Record::Promoted(_)
             | Record::Fenced(_)
+            | Record::Unproven(_)
             | Record::OwesSkip => true,
             Record::Entries { first, entries, term_before, .. } => {
                 // A committed entry is never replaced. And two logs with an entry of the same index

@@ -33,6 +33,12 @@ impl Supervisor {
         }
     }
 
+    /// Call before the founding map is given, if an earlier process was told of it first. Every disk may then be a
+    /// copy from before its first replica was made, and the stamps may have been copied too.
+    pub fn note_late_founding(&mut self) {
+        self.founds_late = true;
+    }
+
     fn found(&mut self, map: &ClusterMap, replicas: &mut Replicas) {
         for shard in map.shards_voting_on(self.me.node) {
             if replicas.stripes().contains(shard) && !replicas.has_ever_held(shard) {
@@ -41,7 +47,7 @@ impl Supervisor {
                     Membership::founding(nodes.map(|node| (node.id, node.incarnation)));
                 let slot = self.checkpointer.new_slot();
                 let state = Shard::new(SlotRange { slot, tokens: map.range(shard) });
-                replicas.push_birth(Birth::Founding(shard, membership, state));
+                replicas.push_birth(Birth::Founding(shard, membership, state, !self.founds_late));
             }
         }
     }

@@ -93,6 +93,7 @@ pub struct Supervisor {
     purges: Purges,
     /// The founding map names this very disk.
     is_founder: bool,
+    founds_late: bool,
     refill: Refill,
     copies: OtherCopies,
     bad_blocks: Vec<Damage>,
@@ -173,6 +174,7 @@ impl Supervisor {
             stoppable: StoppableCheck::default(),
             purges: Purges::default(),
             is_founder: false,
+            founds_late: false,
             refill: Refill::NotNeeded,
             copies: OtherCopies::default(),
             bad_blocks: Vec::new(),

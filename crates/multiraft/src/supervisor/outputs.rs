@@ -128,6 +128,7 @@ impl Supervisor {
         let fetches = made.notes.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
         self.vitals.fetches.begin(fetches.count(), awake);
         out.jobs.append(&mut made.notes.jobs);
+        out.given_up.append(&mut made.notes.given_up);
         if std::mem::take(&mut made.notes.has_apply_backlog) {
             self.vitals.fetches.backlog_until = awake + 2 * self.config.disk_stall_after;
         }

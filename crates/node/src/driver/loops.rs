@@ -219,6 +219,10 @@ fn run_workers<'a>(
         );
         driver.pools.log.doubt_stamps();
     }
+    if !out.given_up.is_empty() {
+        driver.pools.log.save_given_up(std::mem::take(&mut out.given_up));
+        is_logged = true;
+    }
     if std::mem::take(&mut out.confirmed) {
         tracing::info!("every group has been rejoined");
         driver.pools.log.confirm_stamps();

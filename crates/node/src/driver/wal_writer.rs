@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, IoScheduler, Syncer};
-use flotilla_multiraft::{Input, JobError, Release, Storage};
+use flotilla_multiraft::{GivenUp, Input, JobError, Release, Storage};
 use flotilla_shard::Engine;
 use flotilla_types::BatchNo;
 use flotilla_wal::Wal;
@@ -38,6 +38,7 @@ enum Order {
     Release(Release),
     ConfirmStamps,
     DoubtStamps,
+    Save(Vec<GivenUp>),
     Seal(oneshot::Sender<()>),
 }
 
@@ -88,6 +89,11 @@ impl Log {
     /// It takes effect before any later batch is written.
     pub fn doubt_stamps(&self) {
         self.queue(Order::DoubtStamps);
+    }
+
+    /// They are durable before any later batch is written.
+    pub fn save_given_up(&self, writes: Vec<GivenUp>) {
+        self.queue(Order::Save(writes));
     }
 
     /// Marks the last batch as complete, so that damage to it is not taken for a torn write.
@@ -156,6 +162,7 @@ impl LogThread {
                 Order::DoubtStamps => {
                     self.stamps.doubt().unwrap_or_else(|it| failure::stop(Failure::Stamp(it)));
                 }
+                Order::Save(writes) => crate::given_up::save(&*self.disk, &writes),
                 Order::Seal(done) => {
                     self.wal.seal().unwrap_or_else(|error| failure::stop(error));
                     done.send(()).ok();

@@ -167,6 +167,9 @@ impl Node {
             tracing::warn!("the file `{FOUNDING_FILE}` cannot be read, and is not needed");
             None
         });
+        if !self.data_dir.was_blank {
+            host.note_late_founding();
+        }
         // Nothing can have been forgotten of a cluster that this very process has founded alone.
         if self.data_dir.was_blank && founding.as_ref().is_some_and(|it| it.nodes().len() == 1) {
             host.handle(clock::now(), Input::Vouch);

@@ -96,7 +96,10 @@ impl Sim {
         for &(shard, other) in &out.split {
             let may_differ = self.groups.excused.contains(&shard);
             assert!(may_differ, "n{node} takes s{shard} for split from n{other}");
+            self.alarms.split.push((node, shard));
         }
+        let given_up = out.given_up.iter().flat_map(|it| &it.writes);
+        self.alarms.given_up.extend(given_up.map(|(_, write)| (node, write.clone())));
         let pending = &self.machines[node].running().pending;
         let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
         active.extend(tickets.filter_map(|ticket| Some(pending.get(&ticket.tag)?.0.shard)));

@@ -7,6 +7,7 @@ use flotilla_sim::{
 };
 use flotilla_types::{Mutation, NodeId};
 
+use crate::open_outages::{outrun_the_log, with_a_short_log};
 use crate::{ROOM, append, append_many, cast, each_seed, tell};
 
 fn report(sim: &Sim, node: NodeId) -> ShardReport {
@@ -20,6 +21,10 @@ fn is_log_only(sim: &Sim, node: NodeId) -> bool {
 fn restart(sim: &mut Sim, node: NodeId) {
     let crash = sim.inject(Fault::PowerLoss(node));
     sim.heal(&crash);
+}
+
+fn restart_process(sim: &mut Sim, node: NodeId) {
+    crate::disks::bounce(sim, Fault::Kill(node));
 }
 
 fn takes_a_write_within(sim: &mut Sim, seconds: u64) -> bool {
@@ -82,6 +87,41 @@ fn writes_resume_within_two_seconds_though_the_only_other_replica_cannot_catch_u
             assert!(sim.run_until(ms(100), secs(5), |sim| report(sim, nodes[2]).stopped.is_none()));
         });
     }
+}
+
+/// It is killed before it learns that its last write is committed, and the others go on in a later term.
+#[test]
+fn a_voter_keeps_its_last_write_for_a_recovery_though_a_rebase_cannot_prove_it() {
+    each_seed(with_a_short_log(), |sim| {
+        let [leader, other, voter] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(other));
+        append(sim, ROOM, "on the leader and the voter");
+        let crash = sim.inject(Fault::Kill(voter));
+        sim.inject(Fault::SlowCatchUp(voter, secs(10_000)));
+        restart_process(sim, leader);
+        sim.heal(&absence);
+        outrun_the_log(sim);
+        sim.inject(Fault::Kill(other));
+        sim.heal(&crash);
+        assert!(takes_a_write_within(sim, 5) && is_log_only(sim, voter));
+
+        let offers_it = |sim: &Sim| {
+            let (_, state) = report(sim, voter).log_only.unwrap();
+            let log = sim.host(voter).unwrap().stored_log(ROOM, state).unwrap();
+            let is_it = |command: &[u8]| command.windows(13).any(|it| it == b"and the voter");
+            log.is_unproven() && log.read().unwrap().unwrap().iter().any(|it| is_it(&it.1))
+        };
+        assert!(offers_it(sim), "from its memory");
+        restart_process(sim, voter);
+        assert!(offers_it(sim), "from its WAL");
+        let checkpoints = sim.checkpoints(voter);
+        while sim.checkpoints(voter) < checkpoints + 2 {
+            append_many(sim, ROOM, 10);
+        }
+        restart_process(sim, voter);
+        assert!(offers_it(sim), "from a checkpoint");
+        sim.finish();
+    });
 }
 
 #[test]

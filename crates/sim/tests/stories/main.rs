@@ -13,6 +13,7 @@ mod disasters;
 mod disks;
 mod edits;
 mod failover;
+mod false_vouches;
 mod fast_path;
 mod feed;
 mod known_stalls;

@@ -1,7 +1,7 @@
 //! Versions and positions leap at each term, and skip when all of a shard's processes have restarted.
 
 use flotilla_shard::{LEAST_SKIP, STRIDE};
-use flotilla_sim::{Fault, Shape, ms, secs};
+use flotilla_sim::{Fault, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, Error, LogRange, Mutation, Query, limits};
 
 use crate::disks::bounce;
@@ -28,6 +28,21 @@ fn an_idle_shard_skips_after_a_restart_of_all_its_processes_and_not_after_a_roll
         sim.run_for(secs(5));
         assert!(next_position(sim) - leapt > LEAST_SKIP, "it did not skip");
     });
+}
+
+/// The nodes cannot tell that from a return to copies of their disks and stamps, made at that moment.
+#[test]
+fn a_shard_skips_if_its_founders_restart_before_they_have_logged_anything() {
+    for (seed, shape) in (Shape { stamp_file: true, ..Shape::plain(3, 1) }).tellings() {
+        let sim = &mut Sim::founding(seed, shape);
+        sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::SlowDisk(node, secs(100))));
+        sim.run_for(ms(100));
+        sim.cut_power_everywhere();
+        sim.heal_all();
+        sim.wait_until_settled();
+        assert!(next_position(sim) > LEAST_SKIP, "it did not skip");
+        sim.finish();
+    }
 }
 
 /// The read waits for the election, so it runs as early as any can.

@@ -196,13 +196,13 @@ fn a_follower_keeps_the_writes_of_a_false_vouch_if_the_other_history_leads() {
     assert!(told > 2);
 }
 
-fn with_a_short_log() -> Shape {
+pub fn with_a_short_log() -> Shape {
     let mut shape = Shape::plain(3, 1).with_checkpoints_of(64 << 10);
     shape.log.cap_bytes = 1 << 20;
     shape
 }
 
-fn outrun_the_log(sim: &mut Sim) {
+pub fn outrun_the_log(sim: &mut Sim) {
     (0..400).for_each(|_| append(sim, ROOM, &"x".repeat(10_000)));
 }
 

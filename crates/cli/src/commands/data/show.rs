@@ -5,7 +5,7 @@
 
 use std::io::{self, IsTerminal, Write};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+pub use flotilla_node::write_json::set_bytes;
 use flotilla_types::{Item, LogPage, Record, RecordKind};
 use serde_json::{Value, json};
 
@@ -36,13 +36,6 @@ pub fn page_json(page: &LogPage, edits: bool) -> Value {
     let LogPage { records, trimmed_before, more, end } = page;
     let records = Value::from_iter(records.iter().map(|record| record_json(record, edits)));
     json!({ "records": records, "trimmed_before": trimmed_before, "more": more, "end": end })
-}
-
-pub fn set_bytes(object: &mut Value, field: &str, bytes: &[u8]) {
-    object[field] = String::from_utf8_lossy(bytes).into();
-    if str::from_utf8(bytes).is_err() {
-        object[format!("{field}_base64")] = BASE64_STANDARD.encode(bytes).into();
-    }
 }
 
 pub fn print_record(record: &Record, edits: bool) -> anyhow::Result<()> {

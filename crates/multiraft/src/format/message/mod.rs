@@ -93,7 +93,11 @@ pub enum Body {
     Absent,
     /// The receiver's removal from the group has committed.
     Removed,
-    /// The same, but the group is short of copies, so the receiver must keep its own.
+    /// The same, from a log that has these committed leaps of terms. From version 8.
+    RemovedAfter {
+        leaps: Vec<EntryId>,
+    },
+    /// As `Removed`, but the group is short of copies, so the receiver must keep its own.
     Fenced,
     /// The sender applies nothing and must not be made leader. If it is full, it takes no entries.
     /// It has the entries after `applied`, which is its base if it is log-only.
@@ -188,6 +192,10 @@ impl Message {
             Body::ReadIndexReply { round } => put(out, 10, &[round]),
             Body::Absent => put(out, 11, &[]),
             Body::Removed => put(out, 12, &[]),
+            Body::RemovedAfter { ref leaps } => {
+                put(out, 56, &[leaps.len() as u64]);
+                leaps.iter().for_each(|leap| leap.encode(out));
+            }
             Body::Fenced => put(out, 21, &[]),
             Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from } => {
                 let (full, log_only) = (is_full.into(), is_log_only.into());
@@ -262,6 +270,10 @@ impl Message {
             10 => Body::ReadIndexReply { round: input.varint()? },
             11 => Body::Absent,
             12 => Body::Removed,
+            56 => {
+                let leaps = (0..input.varint()?).map(|_| EntryId::decode(input));
+                Body::RemovedAfter { leaps: leaps.collect::<Result<_, _>>()? }
+            }
             21 => Body::Fenced,
             18 => Body::Stopped {
                 reason: decode_stop_reason(input)?,

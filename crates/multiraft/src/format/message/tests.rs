@@ -92,6 +92,12 @@ fn the_messages_of_version_7_round_trip_and_keep_their_bytes() {
     assert_eq!(round_trip([Body::Continuous]), "050706070337\n");
 }
 
+#[test]
+fn the_messages_of_version_8_round_trip_and_keep_their_bytes() {
+    let leaps = vec![EntryId { term: Term(2), index: LogIndex(300) }];
+    assert_eq!(round_trip([Body::RemovedAfter { leaps }]), "0907060703380102ac02\n");
+}
+
 /// Returns a line of hex for each.
 fn round_trip(bodies: impl IntoIterator<Item = Body>) -> String {
     let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });

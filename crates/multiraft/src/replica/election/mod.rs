@@ -10,7 +10,7 @@
 
 mod campaign;
 mod handle;
-mod leap;
+pub mod leap;
 pub mod policy;
 pub mod rejoin;
 mod rivals;

@@ -107,6 +107,7 @@ impl Replica {
         match earlier.filter(|earlier| earlier.is_member(self.id)) {
             Some(earlier) => {
                 (self.rejoin, self.is_continuous) = (earlier.rejoin, earlier.is_continuous);
+                self.owed_leap = earlier.owed_leap;
             }
             None if self.group().is_voter() => {
                 self.rejoin_strictly(env.vouches);

@@ -9,10 +9,12 @@
 //!
 //! The rules are numbered as in `docs/internals/log-only-voters.md`.
 
+use flotilla_types::FormatVersion;
+
 use super::earlier_log::EarlierLog;
 use crate::StopReason;
 use crate::balance::Reason;
-use crate::format::log_only::LogOnly;
+use crate::format::log_only::{LogOnly, Unproven};
 use crate::format::message::{Body, LogOnlyMessage, Message};
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::raft_types::entries::EntryId;
@@ -98,9 +100,12 @@ impl Replica {
 
     fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         let base = self.consensus.entries().applied_id();
-        self.show_leaps(to, env, out);
         // Rule 3.
         self.doubts.doubt(to, base.index);
+        // These share its frame, so that it never comes without them: see `split`.
+        for leap in self.leaps() {
+            self.promise(to, self.group().append_after(leap, Run::default()), env, out);
+        }
         let membership = Box::new(self.membership.clone());
         self.promise(to, Body::LogOnly(LogOnlyMessage::Rebase { base, membership }), env, out);
         // The first entries go with it, so that one sync of the follower's serves both.
@@ -116,6 +121,7 @@ impl Replica {
         };
         if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership)
         {
+            self.give_up_if_contradicted(message.from.node, out);
             self.rebase(message.term, base, membership, env, out);
         } else if self.consensus.follows(message.from, message.term) {
             self.store_backlog_if_full(message.from, env, out);
@@ -156,13 +162,28 @@ impl Replica {
         let applied = self.consensus.entries().applied_id();
         let log_only =
             self.log_only().unwrap_or(LogOnly::new(StopReason::Behind, applied, self.state.slot()));
+        let earlier = self.stopped.as_mut().and_then(|it| it.unproven.take());
+        let unproven = self.unproven_before(base, env);
         let kept = self.keep_through_rebase(base, env, out);
         self.restart_log(term, base, membership, env, out);
         self.records(out).rebased(base, membership);
-        self.stop_as(log_only.rebased(base));
+        unproven.iter().for_each(|it| self.records(out).unproven(it));
+        self.stop_as(log_only.rebased(base), unproven.or(earlier));
         self.set_earlier_log(kept);
         out.notes.membership_changed = true;
         out.counters.rebases += 1;
+    }
+
+    /// The rest of what a rebase takes out of its log, unless it has a gap already.
+    fn unproven_before(&self, base: EntryId, env: &Env) -> Option<Unproven> {
+        let has_gap = self.stopped.as_ref().is_some_and(|it| it.has_gap());
+        let entries = self.consensus.entries();
+        let (applied, kept) = entries.committed_before(base, self.consensus.commit());
+        let after = applied.index + kept.len() as u64;
+        // It does not hold the base, so nothing that it has from there on was committed.
+        let end = base.index.min(entries.last().next());
+        (env.is_in_force(FormatVersion::V8) && !has_gap && after.next() < end)
+            .then(|| Unproven { after, entries: entries.range(after.next()..end).iter().collect() })
     }
 
     /// A rescue may find what this log has committed nowhere else.

@@ -93,7 +93,7 @@ impl Replica {
         let read_at = env.now + Duration::from_micros(1);
         (stopped.reason, stopped.replay) =
             (StopReason::Replaying, Replay { read_at, ..Replay::default() });
-        (stopped.gap, stopped.earlier) = Default::default();
+        (stopped.gap, stopped.earlier, stopped.unproven) = Default::default();
     }
 
     /// Where its old state stands, if it has skipped nothing since. A rescue can then replay its tail.

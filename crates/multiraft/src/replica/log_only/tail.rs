@@ -149,6 +149,14 @@ impl Replica {
 
     /// The first entries beyond `after` that its tail or its memory holds.
     pub fn stored_log(&self, after: LogIndex, view: &Arc<dyn View>) -> StoredLog {
+        if let Some(unproven) = self.stopped.as_ref().and_then(|it| it.unproven.as_ref())
+            && let after = after.max(unproven.after)
+            && let skipped = (after - unproven.after) as usize
+            && skipped < unproven.entries.as_slice().len()
+        {
+            let rest = unproven.entries.as_slice().split_at(skipped).1;
+            return StoredLog { after, source: Source::Unproven(rest.first_chunk(PART_BYTES)) };
+        }
         let entries = self.consensus.entries();
         if let Some(log_only) = self.log_only()
             && let after = after.max(log_only.base.index)

@@ -6,7 +6,7 @@ mod quarantine;
 pub mod reread;
 pub mod rescue;
 pub mod scrub;
-mod split;
+pub mod split;
 pub mod stopped;
 
 use super::Replica;

@@ -14,7 +14,7 @@
 //! damage, and two such replicas would then be a majority of the old group.
 //!
 //! No replica goes merely because its log holds its own removal, which it may apply long after the
-//! others have been lost. It goes when a member of its group tells it to.
+//! others have been lost. It goes when a member of its group tells it to, unless that shows a `split`.
 
 use flotilla_types::Incarnation;
 
@@ -116,7 +116,7 @@ impl Replica {
             && self.stopped.is_none()
             && self.membership.voters().count() >= env.target(self.shard).len();
         if is_whole {
-            self.tell(message.from, Body::Removed, out);
+            self.tell_removed(message.from, env, out);
         } else if !merely_asks {
             self.tell(message.from, Body::Fenced, out);
         }

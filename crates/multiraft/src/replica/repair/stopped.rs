@@ -14,7 +14,7 @@ use flotilla_types::{BatchNo, NodeId};
 
 use crate::StopReason;
 use crate::balance::Reason;
-use crate::format::log_only::LogOnly;
+use crate::format::log_only::{LogOnly, Unproven};
 use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
 use crate::raft_types::membership::{Member, Membership, ReplicaId};
@@ -41,6 +41,8 @@ pub struct Stopped {
     pub log_only: Option<LogOnly>,
     pub gap: Gap,
     pub earlier: EarlierLog,
+    /// Kept until it has a state again.
+    pub unproven: Option<Unproven>,
     pub replay: Replay,
     /// The followers for which the tail is being read, and the borrowers for which that or the WAL is.
     pub reading_for: Vec<ReplicaId>,
@@ -66,6 +68,7 @@ impl Stopped {
             log_only: None,
             gap: Gap::default(),
             earlier: EarlierLog::default(),
+            unproven: None,
             replay: Replay::default(),
             reading_for: Vec::new(),
             lent_to: None,
@@ -146,10 +149,10 @@ impl Replica {
     }
 
     /// For a replica whose log has just begun, or been read back from the disk.
-    pub(in crate::replica) fn stop_as(&mut self, log_only: LogOnly) {
+    pub(in crate::replica) fn stop_as(&mut self, log_only: LogOnly, unproven: Option<Unproven>) {
         let applied = self.consensus.entries().applied();
         let mut stopped = Stopped::new(log_only.reason, self.membership.clone(), applied);
-        stopped.log_only = Some(log_only);
+        (stopped.log_only, stopped.unproven) = (Some(log_only), unproven);
         self.stopped = Some(stopped);
         self.scrub.end();
     }

@@ -71,6 +71,7 @@ impl Replica {
         {
             self.uncounted.on_append(message.term, previous, entries.as_slice(), env);
         }
+        self.note_conflict(&message, out);
         self.answer_probe_early(&message, env, out);
         if self
             .role

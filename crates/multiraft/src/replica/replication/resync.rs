@@ -62,7 +62,7 @@ impl Replica {
             && self.rejoin.is_none()
             && self.stopped.is_none()
             && self.asker.is_none()
-            && self.leaps_from.is_none();
+            && self.owed_leap.is_none();
         match message.body {
             Body::Ping { commit, replicated } if is_plain && self.has_heard(message, commit) => {
                 self.replicated = replicated;

@@ -23,7 +23,8 @@ pub struct Tombstone {
 }
 
 pub enum Birth {
-    Founding(ShardId, Membership, Shard),
+    /// With whether this very process saw the cluster founded.
+    Founding(ShardId, Membership, Shard, bool),
     /// An operator has given up on every earlier replica.
     Afresh(ShardId, Shard),
     /// The state is durable already.
@@ -59,9 +60,12 @@ impl Replicas {
     pub(super) fn deliver(&mut self, birth: Birth, env: &Env) {
         self.out.notes.membership_changed = true;
         match birth {
-            Birth::Founding(shard, _, _) if self.has_ever_held(shard) => {}
-            Birth::Founding(shard, membership, state) => {
+            Birth::Founding(shard, ..) if self.has_ever_held(shard) => {}
+            Birth::Founding(shard, membership, state, is_witnessed) => {
                 let mut replica = Replica::found(shard, membership, state, env, &mut self.out);
+                if is_witnessed && env.suspicion.is_none() {
+                    replica.begin_history();
+                }
                 // It may have lived and voted since the disk was copied.
                 if env.suspicion.is_some() {
                     replica.rejoin_strictly(env.vouches);
@@ -84,6 +88,11 @@ impl Replicas {
         let SnapshotHeader { shard, from, to, term, applied, .. } = header;
         let is_buried =
             self.tombstones.get(&shard).is_some_and(|tombstone| tombstone.serial >= to.serial);
+        if let Some(seat) = self.seats.get_mut(shard)
+            && seat.replica.weigh_snapshot(&header, &state, env, &mut self.out)
+        {
+            self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
+        }
         if let Some(seat) =
             self.seats.get_mut(shard).filter(|it| it.replica.can_replay_after(&header))
         {

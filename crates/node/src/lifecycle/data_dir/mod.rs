@@ -11,6 +11,7 @@
 //! state/                  the engine
 //! audit/                  the audit log
 //! set-aside/              files that could not be read, until the node is whole again
+//! given-up/               writes that a vouch may have lost, until an operator deletes them
 //! strays/                 others' files from wal/ and state/, while a new incarnation makes those anew
 //! ```
 
