@@ -2,6 +2,7 @@
 
 use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::NodeStatus;
+use rustix::process::Signal;
 
 use crate::harness::{Cluster, eventually};
 
@@ -22,24 +23,28 @@ async fn the_last_write_before_a_false_vouch_is_saved_and_announced_when_its_nod
     cluster.found(3, 1).await;
     cluster.run("put lobby topic old").await.text();
     cluster.await_whole().await;
-    cluster.kill(1..3);
-    cluster.shell("cp -a node-1 copy").await;
-    cluster.restart(1);
+    let leader = cluster.leader_of("lobby").await;
+    let [image, absent] = [1, 2].map(|step| (leader + step) % 3);
+    cluster.kill([absent]);
+    cluster.run("put lobby other 1").await.text();
+    cluster.signal(image, Signal::STOP);
+    cluster.shell(&format!("cp -a node-{image} copy")).await;
+    cluster.signal(image, Signal::CONT);
     cluster.run("put lobby topic forgotten").await.text();
-    cluster.kill([0]);
-    cluster.cut_power([1]);
-    cluster.shell("rm -r node-1; mv copy node-1").await;
-    (1..3).for_each(|node| cluster.restart(node));
-    await_node(&cluster, 2, |it| it.waits_for == [1]).await;
-    cluster.run("vouch 2 --yes").await.text();
+    cluster.kill([leader]);
+    cluster.cut_power([image]);
+    cluster.shell(&format!("rm -r node-{image}; mv copy node-{image}")).await;
+    [image, absent].into_iter().for_each(|node| cluster.restart(node));
+    await_node(&cluster, image as u32 + 1, |it| it.waits_for == [leader as u32 + 1]).await;
+    cluster.run(&format!("vouch {} --yes", image + 1)).await.text();
     assert_eq!(topic(&cluster).await, "old");
 
-    cluster.restart(0);
-    let is_told = || cluster.log_text(0).contains("committed different writes");
-    eventually("node 1 says so", async || is_told()).await;
-    // A checkpoint may have recorded the commit, and then it keeps its whole copy.
-    if !cluster.log_text(0).contains("This copy is quarantined") {
-        cluster.shell("grep -q forgotten node-0/given-up/*.jsonl").await;
+    cluster.restart(leader);
+    let says = |text| cluster.nodes().any(|node| cluster.log_text(node).contains(text));
+    eventually("a node says so", async || says("committed different writes")).await;
+    // On crowded cores the leader may have logged a later commit, and the split is then certain.
+    if !says("This copy is quarantined") {
+        cluster.shell(&format!("grep -q forgotten node-{leader}/given-up/*.jsonl")).await;
     }
 }
 

@@ -3,9 +3,11 @@
 //! ```text
 //! log-only  reason: u8, base (term, index), the state's last entry (term, index), the tail's slot
 //! doubts    count, (node, serial, index) * count
-//! unproven  the index before, entries. From version 8
+//! unproven  the index before those that are stored, the index before the rest, the rest. From version 8
 //! segment   the term of the entry before, entries
 //! ```
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_shard::{Slot, SlotRange, TailSegment};
@@ -14,7 +16,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use super::message::decode_stop_reason;
 use super::run::{Entry, Run};
 use crate::StopReason;
-use crate::raft_types::entries::EntryId;
+use crate::raft_types::entries::{Entries, EntryId};
 use crate::raft_types::membership::ReplicaId;
 use crate::raft_types::numbers::{LogIndex, Term};
 
@@ -31,23 +33,35 @@ pub struct LogOnly {
     pub tail: Slot,
 }
 
-/// Entries that a rebase took out of a log, which could not tell whether they were committed. They may have been
-/// acknowledged, and this may be their last copy, so `recover` saves them.
+/// Entries that a rebase took out of a log, and that its replica cannot apply: it could not tell whether they were
+/// committed, or they lay beyond a gap. They may have been acknowledged, and this may be their last copy, so
+/// `recover` saves them.
 #[derive(Clone, Debug)]
 pub struct Unproven {
+    /// Those after this index are in the slot of its tail, as far as the next.
+    pub stored_after: LogIndex,
     pub after: LogIndex,
     pub entries: Run,
 }
 
 impl Unproven {
+    /// What `log` has of these `indexes`.
+    pub fn of(log: &Entries, indexes: Range<LogIndex>) -> Unproven {
+        let stored_after = indexes.start.previous().min(log.last());
+        let after = stored_after.max(log.applied());
+        let end = indexes.end.clamp(after.next(), log.last().next());
+        Unproven { stored_after, after, entries: log.range(after.next()..end).iter().collect() }
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
+        self.stored_after.encode(out);
         self.after.encode(out);
         self.entries.as_slice().encode(out);
     }
 
     pub fn decode(input: &mut Decoder) -> Result<Unproven, Malformed> {
-        let after = LogIndex::decode(input)?;
-        Ok(Unproven { after, entries: Run::decode(input)?.iter().collect() })
+        let (stored_after, after) = (LogIndex::decode(input)?, LogIndex::decode(input)?);
+        Ok(Unproven { stored_after, after, entries: Run::decode(input)?.iter().collect() })
     }
 }
 

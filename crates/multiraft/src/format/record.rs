@@ -12,14 +12,14 @@
 //!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
 //!   8 promoted   index                         (its doubts allow for the entry that made it a voter)
 //!   9 owes skip  term, or 0                    (release 0.3 wrote it. It is passed over, since every restart owes one)
-//!  10 unproven   unproven                      (what the rebase just before took out of its log. From version 8)
+//!  10 unproven   first index, end              (it keeps these through the rebase that follows. From version 8)
 //!
 //! entries that begin a term take three records, which are read as one
 //!   1            the term of the entry before them, 1, 0
 //!   1 vote       the vote as it stands, for a reader that takes the first for a vote
 //!   2 entries
 //!
-//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [255, owes skip], [254, unproven], [log-only], [fenced: 1]]]
+//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [255, owes skip], (254, unproven)*, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     incarnation: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot, [horizon of purges]
@@ -28,6 +28,8 @@
 //!
 //! The witness's testimony is one more section of a batch, and one more record of a checkpoint.
 //! The first batch after a checkpoint has a section with that checkpoint's number.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_shard::Slot;
@@ -80,7 +82,7 @@ pub struct Image {
     pub doubts: Vec<Doubt>,
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
-    pub unproven: Option<Unproven>,
+    pub unproven: Vec<Unproven>,
     /// Of the last promotion that the log has a record of. A checkpoint does not save it.
     pub promoted_at: LogIndex,
 }
@@ -96,7 +98,7 @@ pub struct ImageRef<'a> {
     pub doubts: &'a [Doubt],
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
-    pub unproven: Option<&'a Unproven>,
+    pub unproven: &'a [Unproven],
 }
 
 /// A shard's record in a checkpoint.
@@ -144,7 +146,7 @@ pub enum Record<'a> {
     Fenced(bool),
     Promoted(LogIndex),
     OwesSkip,
-    Unproven(Box<Unproven>),
+    Unproven(Range<LogIndex>),
 }
 
 /// Appends records about one replica.
@@ -206,8 +208,10 @@ impl<'a> RecordWriter<'a> {
         index.encode(self.begin(8));
     }
 
-    pub fn unproven(self, unproven: &Unproven) {
-        unproven.encode(self.begin(10));
+    pub fn unproven(self, indexes: &Range<LogIndex>) {
+        let out = self.begin(10);
+        indexes.start.encode(out);
+        indexes.end.encode(out);
     }
 
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
@@ -265,7 +269,9 @@ impl<'a> Record<'a> {
             7 => Record::Fenced(input.byte()? != 0),
             8 => Record::Promoted(LogIndex::decode(input)?),
             9 => Term::decode(input).map(|_| Record::OwesSkip)?,
-            10 => Record::Unproven(Box::new(Unproven::decode(input)?)),
+            10 => Record::Unproven(
+                LogIndex::decode(input)?.max(LogIndex::FIRST)..LogIndex::decode(input)?,
+            ),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -318,7 +324,6 @@ impl Image {
             ref unproven,
             promoted_at: _,
         } = *self;
-        let unproven = unproven.as_ref();
         ImageRef {
             slot,
             tokens,
@@ -352,7 +357,7 @@ impl Image {
             doubts: vec![],
             log_only: None,
             fenced: false,
-            unproven: None,
+            unproven: vec![],
             promoted_at: LogIndex::ZERO,
         })
     }
@@ -371,7 +376,7 @@ impl Saved {
             }
             if has_more {
                 encode_doubts(image.doubts, &mut out);
-                if let Some(unproven) = image.unproven {
+                for unproven in image.unproven {
                     out.push(UNPROVEN);
                     unproven.encode(&mut out);
                 }
@@ -395,9 +400,9 @@ impl Saved {
                 input.0 = rest;
                 Term::decode(input)?;
             }
-            if let Some(rest) = input.0.strip_prefix(&[UNPROVEN]) {
+            while let Some(rest) = input.0.strip_prefix(&[UNPROVEN]) {
                 input.0 = rest;
-                image.unproven = Some(Unproven::decode(input)?);
+                image.unproven.push(Unproven::decode(input)?);
             }
             // The one takes several bytes, and the other just one.
             image.log_only = (input.0.len() > 1).then(|| LogOnly::decode(input)).transpose()?;
@@ -486,7 +491,7 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             Record::Promoted(index) => format!("became a voter at entry {index}"),
             Record::OwesSkip => "may await a skip".into(),
             Record::Unproven(it) => {
-                format!("keeps {} entries after entry {}", it.entries.as_slice().len(), it.after)
+                format!("keeps the entries from {} to before {}", it.start, it.end)
             }
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
@@ -525,7 +530,7 @@ mod tests {
                 doubts: &[],
                 log_only: None,
                 fenced: false,
-                unproven: None,
+                unproven: &[],
             };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
@@ -536,8 +541,10 @@ mod tests {
     fn unproven_entries_keep_their_bytes() {
         let entries =
             Run::from_iter([Entry { term: Term(2), kind: EntryKind::Command, data: b"hi" }]);
-        let (unproven, mut record) = (Unproven { after: LogIndex(3), entries }, Vec::new());
-        RecordWriter { out: &mut record, shard: ShardId(7), serial: 1 }.unproven(&unproven);
+        let (unproven, mut record) =
+            (Unproven { stored_after: LogIndex(3), after: LogIndex(5), entries }, Vec::new());
+        RecordWriter { out: &mut record, shard: ShardId(7), serial: 1 }
+            .unproven(&(LogIndex(4)..LogIndex(7)));
         let [state, base] =
             [(2, 3), (4, 9)].map(|(t, i)| EntryId { term: Term(t), index: LogIndex(i) });
         let image = ImageRef {
@@ -550,7 +557,7 @@ mod tests {
             doubts: &[],
             log_only: Some(LogOnly::new(StopReason::Behind, state, Slot(0)).rebased(base)),
             fenced: true,
-            unproven: Some(&unproven),
+            unproven: &[unproven.clone(), unproven],
         };
         let saved = Saved::encode(1, BatchNo(5), Some(image));
         let read = Saved::decode(&saved).unwrap().image.unwrap();

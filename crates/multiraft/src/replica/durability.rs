@@ -141,7 +141,7 @@ impl Replica {
             log_only: None,
             fenced: false,
             promoted_at: LogIndex::ZERO,
-            unproven: None,
+            unproven: Vec::new(),
         };
         Replica::start(shard, id, image, state, env, out)
     }
@@ -174,7 +174,7 @@ impl Replica {
             log_only: None,
             fenced: false,
             promoted_at: LogIndex::ZERO,
-            unproven: None,
+            unproven: Vec::new(),
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
             let later = earlier.entries().from(header.applied.index.next());
@@ -316,7 +316,7 @@ impl Replica {
             doubts: self.doubts.open(),
             log_only: self.log_only(),
             fenced: self.participation.is_fenced(),
-            unproven: self.stopped.as_ref().and_then(|it| it.unproven.as_ref()),
+            unproven: self.stopped.as_ref().map_or(&[], |it| &it.unproven),
         }
     }
 

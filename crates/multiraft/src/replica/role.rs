@@ -113,6 +113,7 @@ impl Replica {
             }
         }
         let mut lead = Box::new(Leadership::new(term, reason.is_none(), env.now));
+        self.doubt_continuity_after_leap();
         self.open_with_leap(&mut lead, env);
         self.chores(&mut lead).inherit_time(env);
         self.role = Role::Leader(lead);

@@ -593,7 +593,7 @@ fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
     let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
     let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
     let (base, message) = (it.consensus.last(), |body| Message { from, to, term: Term(2), body });
-    it.stop_as(LogOnly::new(StopReason::Damaged, base, Slot(0)), None);
+    it.stop_as(LogOnly::new(StopReason::Damaged, base, Slot(0)), vec![]);
     it.consensus.campaign();
     for ballot in [Ballot::PreVote, Ballot::Election] {
         it.consensus.step(message(Body::Voted { ballot, granted: true, commit: base }));

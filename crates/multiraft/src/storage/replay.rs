@@ -10,6 +10,7 @@ use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, ShardId};
 
 use crate::format::batch::read_section;
+use crate::format::log_only::Unproven;
 use crate::format::record::{Record, Saved};
 use crate::format::run::Run;
 use crate::host::recovery::RecoveryError;
@@ -163,14 +164,14 @@ impl Replay {
             Record::Vote(vote) => image.vote = vote,
             Record::Fenced(fenced) => image.fenced = fenced,
             Record::OwesSkip => {}
-            Record::Unproven(unproven) => image.unproven = Some(*unproven),
+            Record::Unproven(indexes) => image.unproven.push(Unproven::of(&image.entries, indexes)),
             Record::Promoted(index) => image.promoted_at = index,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,
             Record::Refilled(slot, applied) => {
                 self.next_slot = self.next_slot.max(slot.0.saturating_add(1));
                 (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
-                image.unproven = None;
+                image.unproven.clear();
             }
             Record::Rebased(base, membership) => {
                 // A tail that begins beyond the state is of no use to it.

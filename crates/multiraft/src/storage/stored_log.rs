@@ -16,25 +16,21 @@ pub(crate) const PART_BYTES: usize = 1 << 20;
 pub struct StoredLog {
     pub(crate) after: LogIndex,
     pub(crate) source: Source,
+    /// These entries may not have been committed, though the replica's commit index is beyond them.
+    pub is_unproven: bool,
 }
 
 pub(crate) enum Source {
     Memory(Run),
-    Unproven(Run),
     Tail(SlotRange, Arc<dyn View>),
 }
 
 impl StoredLog {
-    /// Whether these entries may not have been committed, though the replica's commit index is beyond them.
-    pub fn is_unproven(&self) -> bool {
-        matches!(self.source, Source::Unproven(_))
-    }
-
     /// Each entry's index and command, which is empty for any other entry. There are none at the log's end.
     /// Gives `None` while a checkpoint is still writing them. Waits for the disk.
     pub fn read(self) -> Result<Option<Vec<(u64, Bytes)>>, EngineError> {
         let run = match self.source {
-            Source::Memory(run) | Source::Unproven(run) => Some(run),
+            Source::Memory(run) => Some(run),
             Source::Tail(slot, view) => {
                 read_tail(slot, self.after, PART_BYTES, &*view)?.map(|it| it.1)
             }

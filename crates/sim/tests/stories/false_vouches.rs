@@ -6,6 +6,7 @@ use flotilla_types::{Mutation, NodeId};
 
 use crate::disks::bounce;
 use crate::open_outages::{outrun_the_log, with_a_short_log};
+use crate::reboots::next_position;
 use crate::{ROOM, append, append_many, cast, tell};
 
 const LOST: &str = "lost to the vouch";
@@ -163,6 +164,19 @@ fn the_split_of_a_false_vouch_is_announced_whichever_frames_are_lost() {
         sim.leave_unjudged();
     }
     assert!(replaced >= 10, "its copy was replaced in only {replaced} runs");
+}
+
+/// C's process runs throughout, and so sees no sign that the shard has gone back.
+#[test]
+fn a_shard_skips_after_a_vouch_though_another_of_its_nodes_has_stayed_up() {
+    tell(Shape::plain(3, 1), |sim| {
+        let ([a, b, _], before) = (cast(sim, ROOM), next_position(sim));
+        sim.run_for(secs(1));
+        sim.inject(Fault::Kill(a));
+        bounce(sim, Fault::PowerLoss(b));
+        sim.vouch_after_refusal(ROOM);
+        assert!(next_position(sim) - before > flotilla_shard::LEAST_SKIP, "it did not skip");
+    });
 }
 
 /// The restart comes before the leap is due, while it is being synced, or afterwards.

@@ -109,7 +109,7 @@ fn a_voter_keeps_its_last_write_for_a_recovery_though_a_rebase_cannot_prove_it()
             let (_, state) = report(sim, voter).log_only.unwrap();
             let log = sim.host(voter).unwrap().stored_log(ROOM, state).unwrap();
             let is_it = |command: &[u8]| command.windows(13).any(|it| it == b"and the voter");
-            log.is_unproven() && log.read().unwrap().unwrap().iter().any(|it| is_it(&it.1))
+            log.is_unproven && log.read().unwrap().unwrap().iter().any(|it| is_it(&it.1))
         };
         assert!(offers_it(sim), "from its memory");
         restart_process(sim, voter);
@@ -120,6 +120,44 @@ fn a_voter_keeps_its_last_write_for_a_recovery_though_a_rebase_cannot_prove_it()
         }
         restart_process(sim, voter);
         assert!(offers_it(sim), "from a checkpoint");
+        sim.finish();
+    });
+}
+
+/// Some of its first tail is in the engine by then, and the rest only in its WAL.
+#[test]
+fn a_voter_that_is_rebased_twice_keeps_its_first_tail_for_a_recovery() {
+    each_seed(Shape { stamp_file: true, ..Shape::plain(3, 1) }, |sim| {
+        let Scene { gone, log_only, loss, .. } = make_a_log_only_voter(sim);
+        let (checkpoints, mut written) = (sim.checkpoints(log_only), 0);
+        while sim.checkpoints(log_only) < checkpoints + 2 {
+            append(sim, ROOM, &format!("first tail {written:0200}"));
+            written += 1;
+        }
+        let crash = sim.inject(Fault::Kill(log_only));
+        sim.heal(&loss);
+        sim.run_for(secs(5));
+        append_many(sim, ROOM, 100);
+        sim.run_for(secs(5));
+        sim.inject(Fault::Kill(gone));
+        let rebases = sim.coverage().count(Rare::Rebased);
+        sim.heal(&crash);
+        assert!(takes_a_write_within(sim, 10) && sim.coverage().count(Rare::Rebased) > rebases);
+
+        for _ in 0..3 {
+            let (mut after, mut found) = (report(sim, log_only).log_only.unwrap().1, 0);
+            let host = sim.host(log_only).unwrap();
+            while let Some(part) = host.stored_log(ROOM, after).unwrap().read().unwrap()
+                && let Some(&(last, _)) = part.last()
+            {
+                let is_ours = |command: &[u8]| command.windows(10).any(|it| it == b"first tail");
+                (after, found) = (last, found + part.iter().filter(|it| is_ours(&it.1)).count());
+            }
+            assert_eq!(found, written);
+            restart_process(sim, log_only);
+            sim.run_for(secs(5));
+            append_many(sim, ROOM, 50);
+        }
         sim.finish();
     });
 }

@@ -74,6 +74,14 @@ impl Replica {
         }
     }
 
+    /// Call when it has just won an election. If a vouch has come before, this process may have run on while another
+    /// history gave out numbers without it.
+    pub(in crate::replica) fn doubt_continuity_after_leap(&mut self) {
+        let opening = self.consensus.last();
+        let before = self.consensus.entries().id_at(opening.index.previous());
+        self.is_continuous &= before.is_none_or(|it| opening.term.0 < it.term.0 + Term::LEAP);
+    }
+
     /// Call when it has just won a pre-vote.
     pub(super) fn leap_as_candidate(&mut self, env: &Env) {
         if let Some(term) = self.take_leap(self.consensus.term(), env) {

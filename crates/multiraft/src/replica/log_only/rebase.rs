@@ -162,28 +162,32 @@ impl Replica {
         let applied = self.consensus.entries().applied_id();
         let log_only =
             self.log_only().unwrap_or(LogOnly::new(StopReason::Behind, applied, self.state.slot()));
-        let earlier = self.stopped.as_mut().and_then(|it| it.unproven.take());
-        let unproven = self.unproven_before(base, env);
+        let unproven = self.keep_unproven(base, env, out);
         let kept = self.keep_through_rebase(base, env, out);
         self.restart_log(term, base, membership, env, out);
         self.records(out).rebased(base, membership);
-        unproven.iter().for_each(|it| self.records(out).unproven(it));
-        self.stop_as(log_only.rebased(base), unproven.or(earlier));
+        self.stop_as(log_only.rebased(base), unproven);
         self.set_earlier_log(kept);
         out.notes.membership_changed = true;
         out.counters.rebases += 1;
     }
 
-    /// The rest of what a rebase takes out of its log, unless it has a gap already.
-    fn unproven_before(&self, base: EntryId, env: &Env) -> Option<Unproven> {
-        let has_gap = self.stopped.as_ref().is_some_and(|it| it.has_gap());
+    /// Adds the rest of what a rebase takes out of its log to what earlier ones took.
+    fn keep_unproven(&mut self, base: EntryId, env: &Env, out: &mut Outbox) -> Vec<Unproven> {
+        let earlier = self.stopped.as_mut().map(|it| std::mem::take(&mut it.unproven));
+        let mut unproven = earlier.unwrap_or_default();
         let entries = self.consensus.entries();
         let (applied, kept) = entries.committed_before(base, self.consensus.commit());
-        let after = applied.index + kept.len() as u64;
+        let before_tail = self.log_only().filter(|it| it.has_gap()).map(|it| it.base.index);
+        let after = before_tail.unwrap_or(applied.index + kept.len() as u64);
         // It does not hold the base, so nothing that it has from there on was committed.
-        let end = base.index.min(entries.last().next());
-        (env.is_in_force(FormatVersion::V8) && !has_gap && after.next() < end)
-            .then(|| Unproven { after, entries: entries.range(after.next()..end).iter().collect() })
+        let indexes = after.next()..base.index.min(entries.last().next());
+        if env.is_in_force(FormatVersion::V8) && !indexes.is_empty() {
+            self.record_changes(env, out);
+            self.records(out).unproven(&indexes);
+            unproven.push(Unproven::of(self.consensus.entries(), indexes));
+        }
+        unproven
     }
 
     /// A rescue may find what this log has committed nowhere else.

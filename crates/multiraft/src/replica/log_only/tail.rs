@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use flotilla_shard::{Slot, SlotRange, TailSegment, View};
 
-use crate::format::log_only::encode_segment;
+use crate::format::log_only::{LogOnly, encode_segment};
 use crate::format::run::{EntryKind, Run};
 use crate::raft_types::entries::EntryId;
 use crate::raft_types::membership::ReplicaId;
@@ -149,21 +149,31 @@ impl Replica {
 
     /// The first entries beyond `after` that its tail or its memory holds.
     pub fn stored_log(&self, after: LogIndex, view: &Arc<dyn View>) -> StoredLog {
-        if let Some(unproven) = self.stopped.as_ref().and_then(|it| it.unproven.as_ref())
-            && let after = after.max(unproven.after)
-            && let skipped = (after - unproven.after) as usize
-            && skipped < unproven.entries.as_slice().len()
-        {
-            let rest = unproven.entries.as_slice().split_at(skipped).1;
-            return StoredLog { after, source: Source::Unproven(rest.first_chunk(PART_BYTES)) };
+        let tail = |log_only: LogOnly| {
+            Source::Tail(
+                SlotRange { slot: log_only.tail, tokens: self.state.tokens() },
+                view.clone(),
+            )
+        };
+        for unproven in self.stopped.iter().flat_map(|it| &it.unproven) {
+            let after = after.max(unproven.stored_after);
+            let source = match after.distance_from(unproven.after) {
+                None => self.log_only().map(tail),
+                Some(skipped) => {
+                    let rest = unproven.entries.as_slice().split_at(skipped as usize).1;
+                    (rest.len() > 0).then(|| Source::Memory(rest.first_chunk(PART_BYTES)))
+                }
+            };
+            if let Some(source) = source {
+                return StoredLog { after, source, is_unproven: true };
+            }
         }
         let entries = self.consensus.entries();
         if let Some(log_only) = self.log_only()
             && let after = after.max(log_only.base.index)
             && after < entries.applied()
         {
-            let slot = SlotRange { slot: log_only.tail, tokens: self.state.tokens() };
-            return StoredLog { after, source: Source::Tail(slot, view.clone()) };
+            return StoredLog { after, source: tail(log_only), is_unproven: false };
         }
         let after = after.clamp(LogIndex(entries.first_cached().0 - 1), entries.last());
         let mut bytes = 0;
@@ -172,7 +182,7 @@ impl Replica {
             bytes += entry.data.len() + 16;
             had_room
         });
-        StoredLog { after, source: Source::Memory(part.collect()) }
+        StoredLog { after, source: Source::Memory(part.collect()), is_unproven: false }
     }
 
     /// Those of its state, and of its tail if that lies apart.
@@ -236,6 +246,7 @@ impl Replica {
             log_only: Some(log_only),
             is_tail_damaged: is_tail_damaged @ true,
             earlier,
+            unproven,
             ..
         }) = self.stopped.as_deref_mut()
             && log_only.tail != tail
@@ -244,6 +255,7 @@ impl Replica {
             out.to_save.has_replayed = true;
             (log_only.base, log_only.tail, *is_tail_damaged) = (base, tail, false);
             earlier.forget_stored();
+            unproven.iter_mut().for_each(|it| it.stored_after = it.after);
         }
     }
 }

@@ -42,7 +42,7 @@ pub struct Stopped {
     pub gap: Gap,
     pub earlier: EarlierLog,
     /// Kept until it has a state again.
-    pub unproven: Option<Unproven>,
+    pub unproven: Vec<Unproven>,
     pub replay: Replay,
     /// The followers for which the tail is being read, and the borrowers for which that or the WAL is.
     pub reading_for: Vec<ReplicaId>,
@@ -68,7 +68,7 @@ impl Stopped {
             log_only: None,
             gap: Gap::default(),
             earlier: EarlierLog::default(),
-            unproven: None,
+            unproven: Vec::new(),
             replay: Replay::default(),
             reading_for: Vec::new(),
             lent_to: None,
@@ -149,7 +149,7 @@ impl Replica {
     }
 
     /// For a replica whose log has just begun, or been read back from the disk.
-    pub(in crate::replica) fn stop_as(&mut self, log_only: LogOnly, unproven: Option<Unproven>) {
+    pub(in crate::replica) fn stop_as(&mut self, log_only: LogOnly, unproven: Vec<Unproven>) {
         let applied = self.consensus.entries().applied();
         let mut stopped = Stopped::new(log_only.reason, self.membership.clone(), applied);
         (stopped.log_only, stopped.unproven) = (Some(log_only), unproven);

@@ -91,7 +91,7 @@ impl Replica {
     ) {
         if self.stopped.is_none() && self.is_backlog_full(env) {
             let applied = self.consensus.entries().applied_id();
-            self.stop_as(LogOnly::new(StopReason::Replaying, applied, self.state.slot()), None);
+            self.stop_as(LogOnly::new(StopReason::Replaying, applied, self.state.slot()), vec![]);
             self.has_said_full = false;
             self.promise(leader, Body::Pong { commit: self.consensus.commit() }, env, out);
         }
