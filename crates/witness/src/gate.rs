@@ -319,6 +319,7 @@ mod tests {
         original.turn(Moment(0), true);
         link(&mut a, &mut original);
         assert!(original.frame(&mut a));
+        original.gate.check.link_down(A);
         let mut copy = Node::boot(B, 2, original.log.clone(), &[]);
         copy.turn(Moment(0), true);
         for (witness, b) in [(&mut a, &mut copy), (&mut d, &mut original)] {

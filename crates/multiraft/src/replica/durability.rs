@@ -143,12 +143,14 @@ impl Replica {
             promoted_at: LogIndex::ZERO,
             unproven: Vec::new(),
         };
-        Replica::start(shard, id, image, state, env, out)
+        // A disk that lacks it may be a copy if its node cannot prove it current.
+        let is_continuous = env.suspicion.is_none();
+        Replica { is_continuous, ..Replica::start(shard, id, image, state, env, out) }
     }
 
-    /// For a founder whose shard can have had no other history, and so need not skip any numbers.
-    pub fn begin_history(&mut self) {
-        self.is_continuous = true;
+    /// For a founder whose shard may have had another history all the same, and so must skip.
+    pub fn doubt_continuity(&mut self) {
+        self.is_continuous = false;
     }
 
     /// A replica made from a snapshot whose `state` is already durable. It takes the place of

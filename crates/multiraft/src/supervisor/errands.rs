@@ -47,7 +47,7 @@ impl Supervisor {
                     Membership::founding(nodes.map(|node| (node.id, node.incarnation)));
                 let slot = self.checkpointer.new_slot();
                 let state = Shard::new(SlotRange { slot, tokens: map.range(shard) });
-                replicas.push_birth(Birth::Founding(shard, membership, state, !self.founds_late));
+                replicas.push_birth(Birth::Founding(shard, membership, state, self.founds_late));
             }
         }
     }

@@ -23,7 +23,7 @@ pub struct Tombstone {
 }
 
 pub enum Birth {
-    /// With whether this very process saw the cluster founded.
+    /// With whether an earlier process was told of the founding first.
     Founding(ShardId, Membership, Shard, bool),
     /// An operator has given up on every earlier replica.
     Afresh(ShardId, Shard),
@@ -61,10 +61,10 @@ impl Replicas {
         self.out.notes.membership_changed = true;
         match birth {
             Birth::Founding(shard, ..) if self.has_ever_held(shard) => {}
-            Birth::Founding(shard, membership, state, is_witnessed) => {
+            Birth::Founding(shard, membership, state, is_late) => {
                 let mut replica = Replica::found(shard, membership, state, env, &mut self.out);
-                if is_witnessed && env.suspicion.is_none() {
-                    replica.begin_history();
+                if is_late {
+                    replica.doubt_continuity();
                 }
                 // It may have lived and voted since the disk was copied.
                 if env.suspicion.is_some() {
