@@ -8,6 +8,8 @@
 
 **The fix.** A founder is continuous only if its process started with no map and no promise to found one. That is known only in memory, like the rest of continuity.
 
+**What it does not do.** A node whose copy is from before `init` asked it anything is blank too. Beside copies of its peers from just after `init`, it may be handed the founding map and count as continuous. I only read that.
+
 **The test.** `a_shard_skips_if_its_founders_restart_before_they_have_logged_anything`.
 
 **The cost.** If nodes restart in the middle of `init`, the first versions of some shards may be above 2^32.

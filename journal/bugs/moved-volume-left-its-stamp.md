@@ -35,3 +35,9 @@ But a vouch must take effect within 5 s, so the stamp would have to lapse sooner
 **Since then** [the host name counts too](machine-id-leaked.md), and [other rules were tried](../decisions/witnesses.md#another-rule-for-the-moved-volume).
 
 **What stays open.** Two machines with one id, or none, and one host name, and a volume that last ran under 0.2. At the vouch, the move then looks just like a reboot, which must be vouched for. At the old copy's start, it looks just like a restart, which must count at once. So nothing can refuse either.
+
+## The chart's pods
+
+This is from reading the chart, and was not run. Two pods of one node have the same host name, and the image gives them no id of their own, so the node cannot tell them apart.
+But the stamp is in an `emptyDir`, which lasts only as long as its pod. So a stamp is left behind only by a pod that was deleted by force while its host was cut off, and whose container that host keeps starting. That pod also needs a disk that it can still sync, which means that the new pod was given a copy of the volume.
+That is a vouch for a clone whose original may be running, which the manual forbids. Telling the hosts apart would catch it, but would also refuse the vouch for every pod that has been rescheduled, until its list of stamps is deleted. It was not built.
