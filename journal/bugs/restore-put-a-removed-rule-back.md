@@ -22,3 +22,5 @@ A slice with no shard exited with 1 if the others had ended, and now succeeds.
 
 A slice found damage in another slice's files only after it had claimed every shard. It now first lists all files, and so finds any that is missing or has the wrong length (`a_slice_claims_no_shard_if_another_slices_file_is_missing`).
 A flipped bit is still found only by its own slice, since finding it sooner means that one machine reads the whole backup. That costs a new cluster which has served nobody.
+
+By reading, a restore that was stopped during its last check of the streams could not be run again, and never printed the address. The rerun now does both before it says that the backup has already been restored.

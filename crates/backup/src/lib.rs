@@ -194,7 +194,7 @@ pub enum Error {
     ShardCount { backup: u32, cluster: u32 },
     #[error("the backup does not hold token {0} exactly once. Take another")]
     Untiled(Token),
-    #[error("this backup has already been restored into this cluster, whole. Nothing was changed")]
+    #[error("this backup has already been restored into this cluster, whole")]
     AlreadyRestored,
     #[error(
         "the backup has no key or record of that partition. If it was dropped, try an earlier --increment"

@@ -128,7 +128,16 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let report = match verify_only {
         true => Report { is_complete: slice == Slice::WHOLE, ..archive.report() },
         false => {
-            flotilla_backup::restore(&archive, Epoch(epoch), &common.settings(&progress)).await?
+            let settings = common.settings(&progress);
+            let restored = flotilla_backup::restore(&archive, Epoch(epoch), &settings).await;
+            // The run that restored it may have been stopped before these last steps.
+            if let Err(Error::AlreadyRestored) = restored {
+                let status = common.client.admin().status().await;
+                status.iter().for_each(|it| say!("give clients this address: {}", it.address));
+                let done = "this backup has already been restored";
+                super::settle_streams::after(done, &common.client).await?;
+            }
+            restored?
         }
     };
     drop(progress);

@@ -141,7 +141,9 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     new.kill([0]);
     assert!(second.wait().await.unwrap().success());
     assert!(read_all(&new.client().await, "large").await == read_all(&client, "large").await);
-    new.run(&restore).await.fails(1, "already been restored");
+    let again = new.run(&restore).await;
+    assert!(again.stderr.contains("give clients this address"), "{again:?}");
+    again.fails(1, "already been restored");
 }
 
 /// Kills a restore that has claimed the shards, and removes the rule that it had copied.

@@ -18,7 +18,7 @@ use crate::keys::{self, Key};
 use crate::log::Log;
 use crate::pack::{self, Builder};
 use crate::request_ids::Remembered;
-use crate::{EngineError, View};
+use crate::{EngineError, View, stored};
 
 /// Seeking past the rest of a log costs about as much as reading this much of it.
 const OLD_BYTES_BEFORE_SEEK: usize = 16 << 10;
@@ -59,10 +59,13 @@ impl Since {
         let (log, (known, positions)) = (keys::log_of(key), &mut self.edited);
         if *known != log {
             positions.clear();
-            Log { view, key: &log }.newest_first(self.counter + 1..u64::MAX, |record| {
-                positions.extend(record.edited());
-                true
-            })?;
+            // Every edit rewrites the log's state, which costs far less to read than its new records.
+            if !(1..=self.counter).contains(&stored::log_state(view, &log, 0)?.version) {
+                Log { view, key: &log }.newest_first(self.counter + 1..u64::MAX, |record| {
+                    positions.extend(record.edited());
+                    true
+                })?;
+            }
             *known = log;
         }
         Ok(positions.contains(&keys::position_of(key)?))

@@ -187,3 +187,18 @@ fn an_increment_reads_little_of_a_long_log() {
     assert!(read.load(Relaxed) < 300_000, "{read:?} of 3 MB");
     assert_eq!(chain.digest(TokenRange::ALL), snapshot(&mut replica).digest().unwrap());
 }
+
+#[test]
+fn an_increment_reads_new_records_only_once_in_a_log_with_no_new_edit() {
+    let (mut replica, mut chain) = (Replica::in_memory(), Chain::default());
+    let position = replica.write(append(10));
+    replica.write(Mutation::Replace { log: LOG, position, record: "mended".into() });
+    chain.add(snapshot(&mut replica));
+    (0..100).for_each(|_| _ = replica.write(append(1000)));
+    replica.checkpoint();
+    let read = Arc::new(AtomicUsize::new(0));
+    let view: Arc<dyn View> = Arc::new(Counting(replica.view.clone(), read.clone()));
+    chain.add(replica.shard.snapshot(&view));
+    assert!(read.load(Relaxed) < 150_000, "{read:?} for 100 KB");
+    assert_eq!(chain.digest(TokenRange::ALL), snapshot(&mut replica).digest().unwrap());
+}
