@@ -1,5 +1,6 @@
 //! Finds a shard's leader on behalf of a client, and passes the call on by one hop.
 //! A leader that is out of reach gets it by two, through a replica that names that leader.
+//! If no other replica is in reach either, any other node is asked to try.
 //!
 //! It keeps trying until the deadline, so a transfer or an election costs the client only time.
 //! Every attempt at a write carries the same request id. Once any attempt's outcome is unknown,
@@ -21,6 +22,7 @@ use flotilla_security::{Channel, Dialer};
 use flotilla_types::{ClusterId, Epoch, Error, HistoryName, Moment, NodeId, ShardId};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
@@ -115,9 +117,14 @@ impl Front {
         };
         let mut is_detour = false;
         loop {
-            let there = &there;
+            let (there, is_bystander) =
+                (&there, is_detour && !search.replicas.contains(&search.node));
             let there = move |mut hop: Hop| {
                 hop.headers.may_forward = is_detour;
+                // The replicas may just be down. It must say so in time, or the outcome would be unknown.
+                if is_bystander {
+                    hop.headers.deadline = clock::moment() + clock::until(hop.headers.deadline) / 2;
+                }
                 there(hop)
             };
             let attempt = match search.node {
@@ -127,6 +134,7 @@ impl Front {
             };
             let error = match attempt {
                 Ok(reply) => return Ok(reply),
+                Err(Error::DeadlinePassed) if is_bystander => Error::NoQuorum,
                 Err(error) => search.discount(error),
             };
             let asked = search.node;
@@ -141,6 +149,11 @@ impl Front {
             }
             if is_elsewhere {
                 via.next_stops.lock().insert(shard, search.node);
+            }
+            if !(context.is_relayed || is_detour || is_bystander || search.unconfirmed.is_some())
+                && let Some(bystander) = via.way_round(*us, &search.replicas, map, context)
+            {
+                (search.node, is_detour) = (bystander, true);
             }
             match pause {
                 Some(pause) if pause >= clock::until(context.deadline) || self.is_removed() => {
@@ -356,6 +369,23 @@ impl Forwarder {
             .lock()
             .get(&self.key(node, context))
             .is_some_and(|(it, _)| it.is_out_of_reach())
+    }
+
+    /// A node that holds no replica and may reach those, if this one reaches none but its own.
+    fn way_round(
+        &self,
+        us: NodeId,
+        replicas: &[NodeId],
+        map: &ClusterMap,
+        context: &Context,
+    ) -> Option<NodeId> {
+        let mut others = replicas.iter().filter(|&&it| it != us).peekable();
+        if others.peek().is_none() || !others.all(|&it| self.is_out_of_reach(it, context)) {
+            return None;
+        }
+        let nodes = map.nodes().iter().filter(|it| it.state.holds_replicas()).map(|it| it.id);
+        let bystanders = nodes.filter(|it| *it != us && !replicas.contains(it));
+        bystanders.filter(|&it| !self.is_out_of_reach(it, context)).choose(&mut rand::rng())
     }
 
     /// Where the last search got to, unless that node is failing and a replica is not.
