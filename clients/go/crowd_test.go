@@ -2,7 +2,9 @@ package flotilla_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,4 +67,33 @@ func TestFirstConnectionsThatStaySilentKeepNoClientOut(t *testing.T) {
 		}
 		return 0
 	})
+}
+
+func TestANodeThatHasBeenDownForAWhileIsDialledSeldomThoughACallWaits(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	addr, node, server := listener.Addr().String(), &streamlessNode{}, grpc.NewServer()
+	node.addr.Store(&addr)
+	pb.RegisterStoreServer(server, node)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	go connectWithTimeout(t, addr, 30*time.Second).Append(t.Context(), "room", "log", []byte("hi"))
+	time.Sleep(2 * time.Second)
+	before, began := node.dials.Load(), time.Now()
+	time.Sleep(2 * time.Second)
+	if dials := node.dials.Load() - before; before == 0 || float64(dials) > 5*time.Since(began).Seconds() {
+		t.Fatalf("it was dialled %d times, and then %d", before, dials)
+	}
+}
+
+// A streamlessNode gives routes, and ends each link as soon as it is dialled.
+type streamlessNode struct {
+	countingNode
+	dials atomic.Int64
+}
+
+func (n *streamlessNode) Stream(pb.Store_StreamServer) error {
+	n.dials.Add(1)
+	return errors.New("it is down")
 }

@@ -165,12 +165,19 @@ func pauseForACrowd(took time.Duration) time.Duration {
 	return backoff(1, 4*took+time.Millisecond, 2*time.Second)
 }
 
+// leastPause comes before each further dial, even while calls wait. It grows with the outage, so that a node
+// which returns is not met by each of its clients ten times a second.
+func leastPause(downFor time.Duration) time.Duration {
+	return backoff(1, 20*time.Millisecond+downFor/4, 500*time.Millisecond)
+}
+
 // dialLimit is how long a dial may go unanswered. It is longer just after a slow start, which shows a crowd
 // at the door. A client that hung up then would lose its place, and its next dial would slow all the others.
 func (c *Client) dialLimit() time.Duration { return max(hangUpAfter, time.Until(c.crowdedUntil)) }
 
 // run is a goroutine.
 func (l *link) run() {
+	downSince := time.Now()
 	for failures := 1; l.ctx.Err() == nil; failures++ {
 		ctx, hangUp := context.WithCancelCause(l.ctx)
 		l.client.locked(func() { l.hangUp, l.asked, l.silenceLimit = hangUp, time.Now(), l.client.dialLimit() })
@@ -179,7 +186,7 @@ func (l *link) run() {
 		var wasTurnedAway bool
 		l.client.locked(func() {
 			if l.store != nil {
-				failures = 1
+				failures, downSince = 1, time.Now()
 			}
 			wasTurnedAway = l.store == nil && context.Cause(ctx) != errSilent
 			l.store, l.inFlight = nil, 0
@@ -189,7 +196,7 @@ func (l *link) run() {
 		if wasTurnedAway {
 			sleep(l.ctx, pauseForACrowd(time.Since(dialled)))
 		}
-		sleep(l.ctx, backoff(failures, 20*time.Millisecond, 100*time.Millisecond))
+		sleep(l.ctx, leastPause(time.Since(downSince)))
 		select {
 		case <-time.After(backoff(failures-1, 20*time.Millisecond, time.Second)):
 		case <-l.wanted:

@@ -6,7 +6,7 @@ import time
 import unittest
 
 import flotilla
-from fake import FakeNode
+from fake import FakeNode, Session
 from flotilla.v1 import store_pb2 as pb
 
 
@@ -145,6 +145,23 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.sleep(3)
                 node.has_quorum = True
                 await asyncio.wait_for(writes, 0.7)
+
+    async def test_a_node_that_has_been_down_for_a_while_is_dialled_seldom_though_a_call_waits(self):
+        dials = []
+
+        class Streamless(Session):
+            def on_message(self, stream, message):
+                if not self.headers[stream][":path"].endswith("/Stream"):
+                    return super().on_message(stream, message)
+                dials.append(time.monotonic())
+                return self.h2.reset_stream(stream)
+
+        node = FakeNode()
+        node.session = lambda: Streamless(node)
+        async with node, flotilla.AsyncClient(node.addr, timeout=4) as client:
+            with self.assertRaises(flotilla.Error):
+                await client.append("room", "log", "hi")
+        self.assertLessEqual(sum(2 < it - dials[0] < 4 for it in dials), 10)
 
     async def test_a_write_leaves_a_node_that_answers_only_old_calls(self):
         class Starved(FakeNode):

@@ -31,7 +31,7 @@ const SHARED_GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 const STEPS: u32 = 4;
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// The longest pause while calls are waiting for the node.
-const HURRIED_REDIAL_PAUSE: Duration = Duration::from_millis(100);
+const HURRIED_REDIAL_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE_FOR_A_CROWD: Duration = Duration::from_secs(2);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 
@@ -89,11 +89,14 @@ pub struct Signals {
 
 impl Connection {
     pub async fn run(self) {
-        let mut failures = 0;
+        let (mut failures, mut down_since) = (0, Instant::now());
         loop {
             let dialled = Instant::now();
             failures += 1;
             let Err(cause) = self.serve(&mut failures).await;
+            if failures == 0 {
+                down_since = Instant::now();
+            }
             let was_turned_away = failures > 0 && cause != NO_ANSWER;
             if self.events.send(Event::Closed(self.node, cause)).await.is_err() {
                 return;
@@ -104,7 +107,7 @@ impl Connection {
                 sleep(backoff(1, 4 * dialled.elapsed(), LONGEST_PAUSE_FOR_A_CROWD)).await;
             }
             failures = failures.max(1);
-            sleep(backoff(failures, MIN_REDIAL_PAUSE, HURRIED_REDIAL_PAUSE)).await;
+            sleep(least_pause(down_since.elapsed())).await;
             let pause = backoff(failures - 1, MIN_REDIAL_PAUSE, MAX_REDIAL_PAUSE);
             let _ = timeout(pause, self.signals.wanted.notified()).await;
         }
@@ -190,6 +193,11 @@ impl Connection {
         }
         Err(NO_ANSWER.into())
     }
+}
+
+/// It grows with the outage, so that a node which returns is not met by each of its clients ten times a second.
+fn least_pause(down_for: Duration) -> Duration {
+    backoff(1, MIN_REDIAL_PAUSE + down_for / 4, HURRIED_REDIAL_PAUSE)
 }
 
 struct ReplyStream {

@@ -38,6 +38,8 @@ pub struct State {
     pub spares_our_shard: bool,
     /// Nodes that refuse to open a stream or give routes, as if they were down.
     pub down: Vec<u32>,
+    /// How often they have.
+    pub refused_while_down: usize,
     /// What each call has had for the caller's name.
     pub names_heard: HashSet<String>,
     /// A follow from after this position is told to go on from it.
@@ -250,6 +252,7 @@ impl Node {
         let mut state = self.cluster.state();
         state.names_heard.insert(name.into());
         if state.down.contains(&self.id) {
+            state.refused_while_down += 1;
             return Err(Status::unavailable("connection refused"));
         }
         Ok(())

@@ -77,3 +77,20 @@ async fn addresses_that_refuse_are_asked_ever_less_often() {
     // The shortest pauses are of 0.1, 0.2, 0.4 and then 0.5 s.
     assert!((3..=3 * 8).contains(&cluster.state().routes_asked_on.len()));
 }
+
+#[tokio::test]
+async fn nodes_that_have_been_down_for_a_while_are_dialled_seldom_though_a_call_waits() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    cluster.state().down = vec![1, 2, 3];
+    let mut call = std::pin::pin!(append(&client));
+    let mut dials_after_two_seconds = async || {
+        timeout(Duration::from_secs(2), &mut call).await.unwrap_err();
+        let state = cluster.state();
+        (state.refused_while_down, state.routes_asked_on.len(), std::time::Instant::now())
+    };
+    let (before, after) = (dials_after_two_seconds().await, dials_after_two_seconds().await);
+    let dials = (after.0 - before.0).saturating_sub(after.1 - before.1);
+    let per_s = dials as f64 / (after.2 - before.2).as_secs_f64();
+    assert!(before.0 > 0 && per_s < 3.0 * 5.0, "they were dialled {per_s:.0} times a second");
+}
