@@ -30,5 +30,5 @@ pub use flotilla_types::{Role, User};
 pub use policy::Need;
 pub use server::{Port, Security, is_bad_certificate};
 pub use stream::{Records, Session, Stream, Tls, cut_short, into_parts};
-pub use tls::{NODE_NAME, Peer, expiry, is_link};
+pub use tls::{NODE_NAME, Peer, asks_for_link, expiry, is_link};
 pub use token::Token;

@@ -39,6 +39,11 @@ pub fn is_link(stream: &Stream) -> bool {
     matches!(stream, Either::Right(tls) if tls.protocol == LINK)
 }
 
+/// Whether the first bytes of a connection name the protocol of links. It is a guess, good only for ordering work.
+pub fn asks_for_link(hello: &[u8]) -> bool {
+    hello.windows(LINK.len()).any(|it| it == LINK)
+}
+
 /// When the first of the certificates that the other end has shown expires.
 pub fn expiry(stream: &Stream) -> Option<SystemTime> {
     let Either::Right(tls) = stream else { return None };

@@ -23,10 +23,10 @@ use crate::os::process;
 use crate::os::runtime::Pause;
 use crate::server::auth::{self, Caller};
 use crate::server::connection::Connection;
+use crate::server::entrance::Entrance;
 use crate::server::limits::buffers::{BufferBudget, ConnectionBuffers};
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::handshakes::{Handshake, Handshakes};
-use crate::server::limits::rush::Rush;
 use crate::server::limits::slot::ConnectionSlot;
 use crate::server::rounds::Rounds;
 use crate::server::threads::Threads;
@@ -37,8 +37,6 @@ use crate::transport::{self, Connector, HandshakeError};
 pub const OPENING: Duration = Duration::from_secs(10);
 /// How long a new connection waits for evicted ones to close, which their own threads must do.
 const SHEDDING: Duration = Duration::from_secs(1);
-/// Connections that come this soon after each other are of one [rush](Rush).
-const IN_A_ROW: Duration = Duration::from_millis(100);
 /// Room for all of a large cluster's nodes or clients to connect at once.
 const BACKLOG: u32 = 4096;
 
@@ -47,6 +45,11 @@ const BACKLOG: u32 = 4096;
 pub struct Door(TcpListener);
 
 impl Door {
+    #[cfg(test)]
+    pub fn address(&self) -> SocketAddr {
+        self.0.local_addr().expect("it is bound")
+    }
+
     pub async fn accept(&mut self, connections: &ConnectionBudget) -> (TcpStream, SocketAddr) {
         loop {
             match self.0.accept().await {
@@ -109,34 +112,31 @@ enum Arrival {
 }
 
 impl Listener {
-    pub async fn run(self, mut door: Door, pause: Arc<Pause>) {
+    pub async fn run(self, door: Door, pause: Arc<Pause>) {
         let mut threads = Threads::new(self.front.clone(), pause);
         let listener = Arc::new(self);
-        let (rush, connections) = (Arc::<Rush>::default(), &listener.connections);
-        let mut next = async || {
-            // Each has a first look before the next can push it out.
-            tokio::task::yield_now().await;
-            rush.wait(|| connections.most_newcomers()).await;
-            let began = Instant::now();
-            let (stream, from) = door.accept(connections).await;
-            (stream, from, rush.arrive(began.elapsed() < IN_A_ROW))
-        };
-        while let Some((stream, from, newcomer)) =
-            listener.closing.run_until_cancelled(next()).await
+        let mut entrance = Entrance::new(door, listener.connections.clone())
+            .expect("a node that starts has a file to spare");
+        while let Some((visitor, newcomer)) =
+            listener.closing.run_until_cancelled(entrance.next()).await
         {
-            let thread = threads.choose();
+            let (thread, from) = (threads.choose(), visitor.from);
+            let handshake = match visitor.wants_link {
+                true => listener.handshakes.begin_link(from.ip()),
+                false => listener.handshakes.begin(from.ip()),
+            };
             // Here, or earlier connections whose thread is late would push this one out.
             let slot = Arc::new(ConnectionSlot::new(
                 listener.connections.clone(),
-                listener.handshakes.begin(from.ip()),
+                handshake,
                 newcomer,
                 listener.metrics.clone(),
                 &listener.closing,
             ));
-            let (listener, stream) = (listener.clone(), stream.into_std());
+            let (listener, stream) = (listener.clone(), visitor.into_socket());
             thread.runtime.clone().spawn(async move {
                 let serve = async {
-                    listener.serve(TcpStream::from_std(stream?)?, slot, &thread.rounds).await
+                    listener.serve(TcpStream::from_std(stream)?, slot, &thread.rounds).await
                 };
                 if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");

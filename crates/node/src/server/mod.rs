@@ -3,9 +3,11 @@
 pub mod auth;
 pub mod client;
 pub mod connection;
+mod entrance;
 pub mod grpc_rules;
 pub mod limits;
 pub mod listener;
+mod lobby;
 mod replies;
 mod rounds;
 pub mod threads;

@@ -82,7 +82,7 @@ impl Rounds {
 }
 
 #[expect(unsafe_code, reason = "Tokio has no safe way to watch a file that is not a socket")]
-fn watch(sockets: mio::Poll) -> io::Result<AsyncFd<mio::Poll>> {
+pub(super) fn watch(sockets: mio::Poll) -> io::Result<AsyncFd<mio::Poll>> {
     // SAFETY: it owns its one file until it is dropped, and nothing here replaces it.
     Ok(unsafe { AsyncFd::register_with_interest(sockets, Interest::READABLE) }?)
 }

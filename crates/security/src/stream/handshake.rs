@@ -6,13 +6,14 @@ use std::io::{self, ErrorKind};
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, UnbufferedConnectionCommon, UnbufferedStatus,
 };
 use rustls::{ClientConfig, Error, InvalidMessage, PeerIncompatible};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 
 use super::records::{MOST_MESSAGE_BYTES, Records, Schedule, known_length};
@@ -113,7 +114,9 @@ async fn shake_hands<E: End>(
         }
         buffers.incoming.reserve(READ_BYTES);
         let start = buffers.incoming.len();
-        if socket.read_buf(&mut buffers.incoming).await? == 0 {
+        let is_at_end = socket.read_buf(&mut buffers.incoming).await? == 0;
+        // A client that has hung up before any answer can never finish, and the answer is the costly step.
+        if is_at_end || second_choice.is_some() && has_hung_up(&socket) {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed in the TLS handshake"));
         }
         second_choice.iter_mut().for_each(|(_, read)| read.extend(&buffers.incoming[start..]));
@@ -124,6 +127,10 @@ async fn shake_hands<E: End>(
     records.open(&mut buffers.incoming, |data| unread.extend_from_slice(data));
     let session = Session { records, unread: unread.into(), unsent: Vec::new() };
     Ok(Box::new(Tls { socket, session, has_sealed_end: false, certificates, protocol }))
+}
+
+fn has_hung_up(socket: &TcpStream) -> bool {
+    matches!(socket.ready(Interest::READABLE).now_or_never(), Some(Ok(it)) if it.is_read_closed())
 }
 
 impl Buffers {

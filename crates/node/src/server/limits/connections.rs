@@ -6,6 +6,7 @@
 //! Provisional connections have whatever room is left, and give it up to anyone who needs it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use flotilla_multiraft::admission::{Budget, Load, Permit};
@@ -22,6 +23,8 @@ use crate::os::process;
 const PROVISIONAL_BYTES: usize = 1 << 20;
 /// More than there is ever memory for. A budget counts them as requests.
 const MOST_CONNECTIONS: usize = 1 << 23;
+/// In the lobby. Beyond that, new connections wait in the kernel's queue.
+const MOST_WAITING: usize = 8192;
 /// A count of the open files stands this long for each of them, so that counting takes little of a thread.
 const COUNT_STANDS_PER_FILE: Duration = Duration::from_micros(200);
 
@@ -95,6 +98,8 @@ pub struct ConnectionBudget {
     unread: Arc<Budget>,
     unread_bytes: usize,
     provisional: Arc<ProvisionalPool>,
+    /// How many connections are in the lobby.
+    waiting: AtomicUsize,
     own_files: Mutex<Option<(Instant, usize)>>,
 }
 
@@ -112,6 +117,7 @@ impl ConnectionBudget {
             unread: Budget::new(Limit::Buffers, Load::bytes(unread_bytes)),
             unread_bytes,
             provisional: Arc::default(),
+            waiting: AtomicUsize::new(0),
             own_files: Mutex::default(),
         }
     }
@@ -178,11 +184,24 @@ impl ConnectionBudget {
         let mut counted = self.own_files.lock();
         counted.take_if(|(until, _)| *until <= Instant::now());
         let count = || {
-            let of_clients = self.budget.used().requests + self.provisional.count();
+            let of_clients = self.files_in_use() + self.waiting.load(Relaxed);
             let open = process::open_files().unwrap_or(0);
             (Instant::now() + COUNT_STANDS_PER_FILE * open as u32, open.saturating_sub(of_clients))
         };
         counted.get_or_insert_with(count).1
+    }
+
+    fn files_in_use(&self) -> usize {
+        self.budget.used().requests + self.provisional.count()
+    }
+
+    /// How many connections may be in the lobby. With those that are in use, they take under half of the files.
+    pub fn most_waiting(&self) -> usize {
+        ((process::file_limit() / 2).saturating_sub(self.files_in_use()) / 2).clamp(1, MOST_WAITING)
+    }
+
+    pub fn note_waiting(&self, count: usize) {
+        self.waiting.store(count, Relaxed);
     }
 
     fn holder(&self, pass: Option<&Arc<Pass>>) -> Arc<Budget> {

@@ -3,7 +3,8 @@
 //! Each step of a handshake is charged what it took, and all is given back if credentials follow.
 //! So only strangers use up the allowance. While it is spent, addresses take turns, and one with too
 //! many waiting is hung up on. Addresses that have shown credentials have an allowance apart, so
-//! that peers and users do not queue behind strangers, however many addresses those have.
+//! that peers and users do not queue behind strangers, however many addresses those have. Links from
+//! such addresses have a third, so that peers do not queue behind a crowd of users either.
 //!
 //! An honest crowd can spend an allowance too, on handshakes that are then pushed out half done. So a few
 //! connections have *right of way*: they wait for no turn, and the provisional pool shelters them. It is
@@ -55,8 +56,8 @@ pub struct Source {
 pub struct Handshakes {
     /// The newer, and the older.
     known: Mutex<[HashSet<IpAddr>; 2]>,
-    /// For strangers, and for addresses that are known.
-    allowances: [Allowance; 2],
+    /// For strangers, for addresses that are known, and for links from those.
+    allowances: [Allowance; 3],
 }
 
 /// It is fair.
@@ -79,6 +80,8 @@ struct Allowance {
 pub struct Handshake {
     node: Arc<Handshakes>,
     pub source: Source,
+    /// Its place among the node's allowances.
+    lane: usize,
     pub has_right_of_way: bool,
     charged: Mutex<Duration>,
     is_vouched_for: AtomicBool,
@@ -102,12 +105,22 @@ impl Handshakes {
     }
 
     pub fn begin(self: &Arc<Self>, from: IpAddr) -> Handshake {
+        self.begin_as(from, false)
+    }
+
+    /// For a connection whose first bytes ask for a link between nodes.
+    pub fn begin_link(self: &Arc<Self>, from: IpAddr) -> Handshake {
+        self.begin_as(from, true)
+    }
+
+    fn begin_as(self: &Arc<Self>, from: IpAddr, wants_link: bool) -> Handshake {
         let address = machine_of(from);
         let is_known = self.known.lock().iter().any(|known| known.contains(&address));
         let source = Source { address, is_known };
-        let has_right_of_way = self.allowances[usize::from(is_known)].grant_right_of_way();
+        let lane = usize::from(is_known) + usize::from(is_known && wants_link);
+        let has_right_of_way = self.allowances[lane].grant_right_of_way();
         let (charged, is_vouched_for) = Default::default();
-        Handshake { node: self.clone(), source, has_right_of_way, charged, is_vouched_for }
+        Handshake { node: self.clone(), source, lane, has_right_of_way, charged, is_vouched_for }
     }
 }
 
@@ -205,7 +218,7 @@ impl Handshake {
     }
 
     fn allowance(&self) -> &Allowance {
-        &self.node.allowances[usize::from(self.source.is_known)]
+        &self.node.allowances[self.lane]
     }
 
     async fn take_turn(&self) {
@@ -334,6 +347,18 @@ mod tests {
             assert!(matches!(shake(&handshake).now_or_never(), Some(Ok(()))));
             handshake.vouch();
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_needs_no_turn_behind_a_crowd_unless_its_address_is_a_strangers() {
+        let node = Arc::<Handshakes>::default();
+        from(&node, 1).vouch();
+        let is_served_at_once = |host| {
+            from(&node, host).allowance().charge(SAVED);
+            let link = node.begin_link([10, 0, 0, host].into());
+            shake(&Handshake { has_right_of_way: false, ..link }).now_or_never().is_some()
+        };
+        assert_eq!([1, 2].map(is_served_at_once), [true, false]);
     }
 
     #[tokio::test(start_paused = true)]

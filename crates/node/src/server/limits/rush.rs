@@ -1,10 +1,10 @@
-//! Leaves newcomers in the kernel's backlog while those that were let in before them are getting through.
+//! Leaves newcomers in the [lobby](crate::server::lobby) while those that were let in before them are getting through.
 //!
 //! Were a crowd let in at once, each would push out an earlier one that was nearly done, and all would try again.
 //! So only a few connections may be *under way*, which is from their arrival until they show credentials,
 //! and one more for each that gets that far.
 //!
-//! Anyone can open connections and do nothing, and the backlog cannot tell them from the rest. So the door is held only
+//! Anyone can open connections and do nothing, and the lobby cannot tell them from the rest. So the door is held only
 //! while some get through, and beyond a few seconds only if hundreds do in each. After that it stays open until the rush is over, and
 //! [the pool](super::provisional) chooses whom to push out. See journal/decisions/crowds-wait-in-the-backlog.md.
 
@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 const FIRST_WINDOW: usize = 32;
 /// A connection that takes longer no longer counts. If none gets through for as long, the door opens.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Peers' links wait in the same backlog. So the door is held for only this long, and that much more for each that gets through.
+/// Strangers may be among them. So the door is held for only this long, and that much more for each that gets through.
 const LONGEST_HOLD: Duration = Duration::from_secs(3);
 const EARNED_BY_EACH: Duration = Duration::from_millis(5);
 
@@ -53,11 +53,26 @@ pub struct Newcomer {
 }
 
 impl Rush {
-    /// Returns when the next connection may be accepted. `most` can be under way without any being pushed out.
+    /// Returns when the next connection may be let in. `most` can be under way without any being pushed out.
     pub async fn wait(&self, most: impl Fn() -> usize) {
         while let Some(until) = self.held_until(most()) {
             _ = timeout_at(until, self.has_room.notified()).await;
         }
+    }
+
+    pub fn is_held(&self, most: usize) -> bool {
+        self.held_until(most).is_some()
+    }
+
+    /// Whether a crowd has had to wait, and those that are let in show credentials.
+    pub fn is_getting_through(&self) -> bool {
+        let hold = &self.state.lock().hold;
+        hold.as_ref().is_some_and(|it| it.got_through > 0 && Instant::now() < it.until)
+    }
+
+    /// Whether so few are under way that another can push none of them out.
+    pub fn is_calm(&self, most: usize) -> bool {
+        self.state.lock().under_way.len() < FIRST_WINDOW.min(most)
     }
 
     fn held_until(&self, most: usize) -> Option<Instant> {
@@ -121,7 +136,6 @@ impl Drop for Newcomer {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_known_issue::known_issue;
     use tokio::time::sleep;
 
     use super::*;
@@ -146,16 +160,6 @@ mod tests {
     async fn an_honest_crowd_is_let_in_as_fast_as_there_is_room_and_no_faster() {
         let (took, most) = let_in(&Arc::default(), 1, 100).await;
         assert!(took <= Duration::from_millis(1300) && most == 200, "{took:?}, {most}");
-    }
-
-    /// The door cannot tell a peer's link from the rest, so the last in the backlog stands for one.
-    #[test]
-    #[known_issue("crowd-keeps-peers-out", fails_with = "the link waited")]
-    fn a_peers_link_gets_in_within_the_five_seconds_behind_a_slow_crowd() {
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        let (took, _) = runtime.unwrap().block_on(let_in(&Arc::default(), 1, 600));
-        assert!(took < Duration::from_secs(5), "the link waited for {took:?}");
     }
 
     #[tokio::test(start_paused = true)]
