@@ -186,6 +186,12 @@ impl<'a> EncodedCall<'a> {
         self.outline.blobs[1].of(self.request)
     }
 
+    /// The field of a `Call` that holds its request.
+    #[inline]
+    pub fn kind(self) -> u8 {
+        self.outline.kind
+    }
+
     pub fn tag(self) -> u64 {
         self.outline.tag
     }

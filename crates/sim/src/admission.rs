@@ -100,7 +100,12 @@ impl FrontEnd {
             return Some(Err((request.ticket, Limit::Requests)));
         }
         // As for a stream's message, room is reserved by a guess, which may be too high or too low.
-        let mut waiting = match account.admit(Load::one(2 * OVERHEAD_BYTES)) {
+        let guess = Load::one(2 * OVERHEAD_BYTES);
+        let admitted = match request.operation {
+            Operation::Write(_) => account.admit(guess),
+            Operation::Read(_) => account.admit_reads(guess, || timeout),
+        };
+        let mut waiting = match admitted {
             Ok(admitted) => Waiting { request, admitted, since: now },
             Err(limit) => return Some(Err((request.ticket, limit))),
         };
@@ -152,6 +157,8 @@ impl FrontEnd {
         if let Some(Charged { mut admitted, charge, bytes, since }) = self.charged.remove(&tag) {
             if !is_retry && reply.ends_a_proposal() {
                 self.ledger.record_wait(&admitted, now - since);
+            } else if charge.is_queued_read() && reply.answers_a_read() {
+                self.ledger.record_read_wait(&admitted, now - since);
             }
             self.turnstile.on_left(&mut admitted, 1, || now);
             self.ledger.finish(&mut admitted, charge, reply);

@@ -10,6 +10,7 @@ use flotilla_types::{Limit, NodeId, Query, ShardId};
 use super::budget::Load;
 use super::copysets::Copysets;
 use super::node_limits::Tally;
+use super::wait_limit::Kind;
 use super::{Account, Admission, Admitted, LARGE_READ_BYTES};
 use crate::{Operation, Reply};
 
@@ -28,7 +29,7 @@ const LARGE_STREAK: usize = 32;
 /// What one request is charged, and to which budget. It is small enough to ride in the ticket.
 ///
 /// ```text
-/// | is looked up: 1 bit | is a scan: 1 | payer: 2 | copyset: 8 | amount: 23 |
+/// | is a read: 1 bit | is looked up: 1 | is a scan: 1 | payer: 2 | copyset: 8 | amount: 23 |
 /// ```
 #[derive(Clone, Copy, Debug)]
 pub struct Charge(u64);
@@ -42,7 +43,8 @@ enum Payer {
 }
 
 impl Charge {
-    pub const BITS: u32 = 35;
+    pub const BITS: u32 = 36;
+    const READ: u64 = 1 << 35;
     const LOOKED_UP: u64 = 1 << 34;
     const SCAN: u64 = 1 << 33;
 
@@ -60,6 +62,12 @@ impl Charge {
     /// Whether its lookup must be kept off the threads of the short ones.
     pub fn is_large_read(self) -> bool {
         self.has(Charge::SCAN) || self.payer() == Payer::LargeReads
+    }
+
+    /// Whether it is a read that has waited only for the node, and neither for the disk nor for a slow copyset.
+    #[inline]
+    pub fn is_queued_read(self) -> bool {
+        self.has(Charge::READ) && self.payer() == Payer::Node
     }
 
     /// Bytes, or for a read of the disk the requests that it counts as.
@@ -120,7 +128,9 @@ impl Ledger {
     ) -> Result<Charge, Limit> {
         let (cost, place) = (operation.cost(), self.copysets.place_of(shard));
         assert!(cost.bytes < 1 << 23, "a request is within the published limits");
-        let flags = if is_scan(operation) { Charge::SCAN } else { 0 };
+        let is_read = matches!(operation, Operation::Read(_));
+        let flags =
+            u64::from(is_read) * Charge::READ + u64::from(is_scan(operation)) * Charge::SCAN;
         let charge = Charge(flags | u64::from(place) << 23 | cost.bytes as u64);
         let Some(account) = &admitted.account else { return Ok(charge) };
         if account.is_impatient.load(Relaxed)
@@ -133,9 +143,7 @@ impl Ledger {
         if self.copysets.at(place).is_slow() {
             return self.charge_copyset(charge);
         }
-        if account.large_streak.load(Relaxed) >= LARGE_STREAK
-            && matches!(operation, Operation::Read(_))
-        {
+        if account.large_streak.load(Relaxed) >= LARGE_STREAK && is_read {
             return self.charge_for_disk(account, charge);
         }
         let held = admitted.held + cost;
@@ -143,6 +151,7 @@ impl Ledger {
             admitted.add(held.beyond(admitted.taken))?;
         }
         admitted.held = held;
+        admitted.reads_held += usize::from(is_read);
         self.copysets.at(place).on_node += 1;
         Ok(charge)
     }
@@ -179,7 +188,6 @@ impl Ledger {
             }
             _ => {}
         }
-        self.tally.waits.count(reply);
         self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
     }
 
@@ -202,8 +210,19 @@ impl Ledger {
     /// ran out of time before they reached the host. Once for all that end together is enough.
     #[inline]
     pub fn record_wait(&mut self, admitted: &Admitted, wait: Duration) {
+        self.record(Kind::Write, admitted, wait);
+    }
+
+    /// Likewise for [queued reads](Charge::is_queued_read).
+    #[inline]
+    pub fn record_read_wait(&mut self, admitted: &Admitted, wait: Duration) {
+        self.record(Kind::Read, admitted, wait);
+    }
+
+    #[inline]
+    fn record(&mut self, kind: Kind, admitted: &Admitted, wait: Duration) {
         if admitted.account.is_some() {
-            self.tally.waits.record(admitted.ahead, wait);
+            self.tally.waits[kind as usize].record(admitted.ahead[kind as usize], wait);
         }
     }
 
@@ -233,6 +252,7 @@ impl Ledger {
         match charge.payer() {
             Payer::Node => {
                 admitted.held -= Load::one(charge.amount());
+                admitted.reads_held -= usize::from(charge.has(Charge::READ));
                 copyset.on_node -= 1;
                 copyset.finished += done;
                 self.tally.finished[0] += done;
@@ -270,7 +290,11 @@ impl Ledger {
 
     /// Whether every budget has all of its room back.
     pub fn is_clear(&self) -> bool {
-        let mut budgets = self.admission.reads.iter().chain([&self.admission.requests]);
+        let mut budgets = self
+            .admission
+            .reads
+            .iter()
+            .chain([&self.admission.requests, &self.admission.queued_reads]);
         budgets.all(|budget| budget.used() == Load::default()) && self.copysets.in_flight() == 0
     }
 }

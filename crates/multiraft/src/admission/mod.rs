@@ -9,7 +9,7 @@
 //! is passed on to its leader ─► forwards, of which each leader has a share, and each connection a share of that
 //! ```
 //!
-//! A write must also be likely to [finish in time](wait_limit).
+//! A write or a read must also be likely to [finish in time](wait_limit).
 //!
 //! On a secured node a connection's share is of [its user's](users), and while several users call, each one's
 //! requests queue apart at a [`Turnstile`].
@@ -44,7 +44,7 @@ use self::taken_ids::TakenIds;
 use self::turnstile::Stub;
 pub use self::turnstile::{Batch, Outlook, Turnstile};
 use self::users::{User, Users};
-use self::wait_limit::WaitLimit;
+use self::wait_limit::{Kind, WaitLimit};
 use crate::{Operation, Reply};
 
 /// About what a request, reply, item or record takes beyond its own bytes.
@@ -100,12 +100,15 @@ pub struct Admission {
     by_leader: SharesByLeader,
     /// Only counts unary writes, from their headers until their answer, wherever they are served.
     unary_writes: Arc<Budget>,
+    /// Only counts those of `requests` that are reads.
+    queued_reads: Arc<Budget>,
     /// Those of `requests` that only wait for their first attempt, and so delay nobody.
     joined_retries: AtomicUsize,
     /// The slow copysets' part of the bytes of `requests`.
     slow_bytes: Arc<Budget>,
     limits: Mutex<NodeLimits>,
-    wait_limit: WaitLimit,
+    /// By [`Kind`].
+    wait_limits: [WaitLimit; 2],
     /// See [`Account::front_share`].
     front_percent: AtomicUsize,
     taken_ids: TakenIds,
@@ -136,8 +139,9 @@ impl Admission {
             forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
             by_leader: Mutex::default(),
             unary_writes: Budget::new(Limit::Requests, Load::default()),
+            queued_reads: Budget::new(Limit::Requests, Load::default()),
             joined_retries: AtomicUsize::new(0),
-            wait_limit: WaitLimit::default(),
+            wait_limits: Default::default(),
             front_percent: AtomicUsize::new(0),
             taken_ids: TakenIds::default(),
             users: Mutex::default(),
@@ -161,7 +165,12 @@ impl Admission {
 
     /// Writes with a shorter timeout than this are taken only as fast as they can be answered in time.
     pub fn limits_waits_below(&self) -> Duration {
-        self.wait_limit.on_below()
+        self.wait_limit(Kind::Write).on_below()
+    }
+
+    #[inline]
+    fn wait_limit(&self, kind: Kind) -> &WaitLimit {
+        &self.wait_limits[kind as usize]
     }
 
     pub fn set_front_share(&self, share: f64) {
@@ -172,14 +181,17 @@ impl Admission {
         self.front_percent.load(Relaxed) as f64 / 100.0
     }
 
-    /// The requests that a new write would queue behind. A unary write may be in both counts.
-    fn queue_length(&self) -> usize {
-        self.queue_in(&self.requests, &self.unary_writes)
+    /// The requests that a new one would queue behind, by [`Kind`].
+    fn queue_lengths(&self) -> [usize; 2] {
+        self.queues_in(&self.requests, &self.queued_reads, &self.unary_writes)
     }
 
-    fn queue_in(&self, requests: &Budget, unary_writes: &Budget) -> usize {
-        let all = requests.used().requests.max(unary_writes.used().requests);
-        all.saturating_sub(self.joined_retries.load(Relaxed))
+    /// A unary write may be in two of the counts.
+    #[inline]
+    fn queues_in(&self, requests: &Budget, reads: &Budget, unary_writes: &Budget) -> [usize; 2] {
+        let [writes, reads] = by_kind(requests, reads);
+        let writes = writes.max(unary_writes.used().requests);
+        [writes.saturating_sub(self.joined_retries.load(Relaxed)), reads]
     }
 
     /// Call it about ten times a second. While the node `is_backlogged`, its storage makes writers queue.
@@ -206,7 +218,7 @@ impl Admission {
             is_busy: host_share >= BUSY_LOOP || self.is_backlogged.load(Relaxed),
             least_target: self.shared_wait,
             bytes_in_flight: self.in_flight().bytes,
-            usual_wait: self.wait_limit.usual_wait(),
+            usual_wait: self.wait_limit(Kind::Write).usual_wait(),
         }
     }
 
@@ -225,7 +237,9 @@ impl Admission {
     fn account_within(self: &Arc<Self>, user: Option<Arc<User>>) -> Arc<Account> {
         let (requests, reads) =
             user.as_ref().map_or((&self.requests, &self.reads), |it| (&it.requests, &it.reads));
+        let queued_reads = user.as_ref().map_or(&self.queued_reads, |it| &it.queued_reads).share(1);
         Arc::new(Account {
+            queued_reads,
             requests: requests.share(HELD_PER_FREE),
             reads: reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
             node: self.clone(),
@@ -242,6 +256,7 @@ impl Admission {
 pub struct Account {
     requests: Arc<Budget>,
     reads: [Arc<Budget>; 2],
+    queued_reads: Arc<Budget>,
     node: Arc<Admission>,
     user: Option<Arc<User>>,
     /// Shares of the leaders' shares. Were it the other way round, what a connection has waiting for a
@@ -316,7 +331,13 @@ impl Account {
     /// Whether [`Self::room_for_writes`] may set a limit, for some timeout.
     #[inline]
     pub fn limits_waits(&self) -> bool {
-        !self.node.wait_limit.on_below().is_zero()
+        !self.node.wait_limit(Kind::Write).on_below().is_zero()
+    }
+
+    /// Likewise for [`Self::room_for_reads`].
+    #[inline]
+    pub fn limits_reads(&self) -> bool {
+        !self.node.wait_limit(Kind::Read).on_below().is_zero()
     }
 
     /// How many more writes could be answered within `timeout`. Like any share, it leaves room for a
@@ -326,23 +347,34 @@ impl Account {
         if !self.limits_waits() {
             return usize::MAX;
         }
-        let (limit, own_room) = (&self.node.wait_limit, self.room_within(timeout));
-        if timeout < NEAR_WAIT_LIMIT * limit.on_below() {
+        if timeout < NEAR_WAIT_LIMIT * self.node.limits_waits_below() {
             self.is_impatient.store(true, Relaxed);
         }
-        let room_while_quiet = wait_limit::LEAST.saturating_sub(self.requests.used().requests);
+        self.room_in_time(Kind::Write, timeout)
+    }
+
+    /// Likewise, and whoever refuses one must [say so](Self::on_refused_reads).
+    #[inline]
+    pub fn room_for_reads(&self, timeout: Duration) -> usize {
+        if self.limits_reads() { self.room_in_time(Kind::Read, timeout) } else { usize::MAX }
+    }
+
+    fn room_in_time(&self, kind: Kind, timeout: Duration) -> usize {
+        let limit = self.node.wait_limit(kind);
+        let held = by_kind(&self.requests, &self.queued_reads)[kind as usize];
+        let room_within = |timeout| {
+            let Some(most) = limit.most_in_flight(timeout) else { return usize::MAX };
+            let bound = HELD_PER_FREE * most.saturating_sub(self.queue_lengths()[kind as usize]);
+            bound.saturating_sub(held).div_ceil(HELD_PER_FREE + 1)
+        };
+        let (own_room, room_while_quiet) =
+            (room_within(timeout), wait_limit::LEAST.saturating_sub(held));
         // Other users need not be hurried for a caller who does not wait behind them.
         if room_while_quiet > 0 && (own_room == 0 || self.user_apart().is_none()) {
             limit.note_quiet_caller(timeout);
         }
-        let shared_room = limit.shared_patience().map_or(usize::MAX, |it| self.room_within(it));
+        let shared_room = limit.shared_patience().map_or(usize::MAX, room_within);
         own_room.min(shared_room.max(room_while_quiet))
-    }
-
-    fn room_within(&self, timeout: Duration) -> usize {
-        let Some(most) = self.node.wait_limit.most_in_flight(timeout) else { return usize::MAX };
-        let bound = HELD_PER_FREE * most.saturating_sub(self.queue_length());
-        bound.saturating_sub(self.requests.used().requests).div_ceil(HELD_PER_FREE + 1)
     }
 
     /// The share of its time for which the front end's busiest thread has lately been awake.
@@ -350,12 +382,17 @@ impl Account {
         self.node.front_share()
     }
 
-    /// The requests that a write now has ahead of it.
+    /// The writes that a write now has ahead of it.
     #[inline]
     pub fn queue_length(&self) -> usize {
+        self.queue_lengths()[Kind::Write as usize]
+    }
+
+    #[inline]
+    fn queue_lengths(&self) -> [usize; 2] {
         match self.user_apart() {
-            Some(user) => self.node.queue_in(&user.requests, &user.unary_writes),
-            None => self.node.queue_length(),
+            Some(it) => self.node.queues_in(&it.requests, &it.queued_reads, &it.unary_writes),
+            None => self.node.queue_lengths(),
         }
     }
 
@@ -367,7 +404,12 @@ impl Account {
 
     pub fn on_refused_writes(&self) {
         self.user.as_deref().inspect(|user| user.note_call());
-        self.node.wait_limit.on_refusal();
+        self.node.wait_limit(Kind::Write).on_refusal();
+    }
+
+    pub fn on_refused_reads(&self) {
+        self.user.as_deref().inspect(|user| user.note_call());
+        self.node.wait_limit(Kind::Read).on_refusal();
     }
 
     /// Whether a write with this id has probably been taken already, so that this attempt may do
@@ -387,8 +429,23 @@ impl Account {
     /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
     pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
         self.take(load)?;
-        let (account, ahead) = (Some(self.clone()), self.queue_length());
-        Ok(Admitted { account, taken: load, held: Load::default(), ahead, stub: None })
+        Ok(Admitted::new(Some(self.clone()), load, self.queue_lengths()))
+    }
+
+    /// For reads that came as one call. All are taken if there is room for any within `timeout`.
+    #[inline]
+    pub fn admit_reads(
+        self: &Arc<Self>,
+        load: Load,
+        timeout: impl FnOnce() -> Duration,
+    ) -> Result<Admitted, Limit> {
+        if self.limits_reads() && self.room_for_reads(timeout()) == 0 {
+            self.on_refused_reads();
+            return Err(Limit::Requests);
+        }
+        let mut admitted = self.admit(load)?;
+        admitted.count_reads(load.requests);
+        Ok(admitted)
     }
 
     /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
@@ -403,6 +460,13 @@ impl Account {
         let [calls, memory] = share_for(leader, &self.forwards_by_leader, of_user);
         Ok([calls.acquire(Load::requests(1))?, memory.acquire(Load::bytes(bytes))?])
     }
+}
+
+/// Splits a count of requests by [`Kind`].
+#[inline]
+fn by_kind(requests: &Budget, reads: &Budget) -> [usize; 2] {
+    let reads = reads.used().requests;
+    [requests.used().requests.saturating_sub(reads), reads]
 }
 
 fn share_for(
@@ -422,13 +486,32 @@ pub struct Admitted {
     taken: Load,
     /// By those of the requests that are charged to the node now.
     held: Load,
-    /// Their queue when they joined it, themselves included.
-    ahead: usize,
+    /// How many of `taken` count as reads, and how many of `held` are.
+    reads_taken: usize,
+    reads_held: usize,
+    /// The queue of each [`Kind`] when they joined it, themselves included.
+    ahead: [usize; 2],
     /// If they have passed a turnstile.
     stub: Option<Stub>,
 }
 
 impl Admitted {
+    #[inline]
+    fn new(account: Option<Arc<Account>>, taken: Load, ahead: [usize; 2]) -> Admitted {
+        let held = Load::default();
+        Admitted { account, taken, held, reads_taken: 0, reads_held: 0, ahead, stub: None }
+    }
+
+    /// Says how many of them are reads. Until it has, or the ledger has seen them, all count as writes.
+    #[inline]
+    pub fn count_reads(&mut self, reads: usize) {
+        let Some(account) = &self.account else { return };
+        let before = std::mem::replace(&mut self.reads_taken, reads);
+        account.queued_reads.change(Load::requests(before), Load::requests(reads));
+        let ([writes_ahead, reads_ahead], more) = (self.ahead, reads.saturating_sub(before));
+        self.ahead = [writes_ahead.saturating_sub(more), reads_ahead + more];
+    }
+
     #[inline]
     pub fn prefetch(&self, reach: Reach) {
         self.account.iter().for_each(|account| account.prefetch(reach));
@@ -458,27 +541,31 @@ impl Admitted {
         let Some(account) = &self.account else { return Ok(()) };
         account.take(load)?;
         self.taken += load;
-        self.ahead += load.requests;
+        self.ahead[Kind::Write as usize] += load.requests;
         Ok(())
     }
 
     /// Takes over the room of `later`, which is of the same account, and which no request holds yet.
     pub fn join(&mut self, mut later: Admitted) {
         self.taken += later.taken;
+        self.reads_taken += later.reads_taken;
         (self.account, self.ahead) = (later.account.take(), later.ahead);
     }
 
     /// Gives some of the room that no request holds yet to those that go to another worker.
     pub fn split_off(&mut self, load: Load) -> Admitted {
         let taken = load.beyond(load.beyond(self.taken.beyond(self.held)));
+        let mut part = Admitted::new(self.account.clone(), taken, self.ahead);
+        // A guess, which each ledger corrects.
+        part.reads_taken = self.reads_taken * taken.requests / self.taken.requests.max(1);
+        self.reads_taken -= part.reads_taken;
         self.taken -= taken;
-        let (account, ahead) = (self.account.clone(), self.ahead);
-        Admitted { account, taken, held: Load::default(), ahead, stub: None }
+        part
     }
 
-    /// Whether some of the requests are no longer charged to the node, or never were.
+    /// Whether some of the requests are no longer charged to the node, or never were, or count as the wrong kind.
     pub fn has_spare_requests(&self) -> bool {
-        self.held.requests < self.taken.requests
+        self.held.requests < self.taken.requests || self.reads_held != self.reads_taken
     }
 
     /// Gives back what is no longer held. It touches shared counters, so do it once for many requests.
@@ -486,12 +573,13 @@ impl Admitted {
         if let Some(account) = &self.account {
             account.requests.change(std::mem::replace(&mut self.taken, self.held), self.held);
         }
+        self.count_reads(self.reads_held);
     }
 }
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        self.held = Load::default();
+        (self.held, self.reads_held) = (Load::default(), 0);
         self.settle();
     }
 }
@@ -510,6 +598,27 @@ mod tests {
         let _held: Vec<_> = calls.map(|it| it.forward(silent, OVERHEAD_BYTES)).collect();
         let refusals = accounts.each_ref().map(|it| it.forward(sound, OVERHEAD_BYTES).err());
         assert_eq!(refusals, [None; 2]);
+    }
+
+    #[test]
+    fn reads_that_queue_for_too_long_are_refused_and_leave_writes_their_room() {
+        let node = Arc::new(Admission::new(Load { requests: 4096, bytes: 64 << 20 }));
+        let (account, mut ledger) = (node.open_account(), Ledger::new(node, NodeId(1)));
+        let (hasty, wait) = (Duration::from_millis(150), Duration::from_millis(100));
+        let reads = account.admit_reads(Load::requests(3000), || hasty).unwrap();
+        let writes = account.admit(Load::requests(100)).unwrap();
+        for _ in 0..10 {
+            ledger.record_read_wait(&reads, wait);
+            ledger.record_wait(&writes, wait);
+            ledger.adapt(wait, 1.0, None);
+        }
+        assert_eq!(account.room_for_writes(hasty), 0);
+        drop(writes);
+        assert!((1..100).contains(&account.room_for_writes(hasty)));
+        let read_within = |timeout| account.admit_reads(Load::requests(1), || timeout).err();
+        assert_eq!([hasty, 20 * hasty].map(read_within), [Some(Limit::Requests), None]);
+        drop(reads);
+        assert!(read_within(hasty).is_none() && ledger.is_clear());
     }
 
     #[test]

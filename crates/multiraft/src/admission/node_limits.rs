@@ -4,19 +4,20 @@ use std::time::Duration;
 
 use super::Admission;
 use super::queue_limit::QueueLimit;
-use super::wait_limit::{Samples, Waits};
+use super::wait_limit::{Kind, Samples, Waits};
 
 /// What has happened in one interval.
 #[derive(Default)]
 pub struct Tally {
     /// With success, on the node's budget, and then on those of cold and large reads.
     pub finished: [usize; 3],
-    pub waits: Samples,
+    /// By [`Kind`].
+    pub waits: [Samples; 2],
 }
 
 pub struct NodeLimits {
     limits: [QueueLimit; 3],
-    waits: Waits,
+    waits: [Waits; 2],
     ledgers: Vec<LastReport>,
     /// The rest is of the reports since the limits were last fitted.
     finished: [usize; 3],
@@ -69,7 +70,7 @@ impl NodeLimits {
         }
         self.ledgers[ledger] = LastReport { is_new: true, stuck };
         self.finished.iter_mut().zip(tally.finished).for_each(|(sum, more)| *sum += more);
-        self.waits.add(tally.waits);
+        self.waits.iter_mut().zip(tally.waits).for_each(|(waits, more)| waits.add(more));
         (self.elapsed, self.busiest_share) =
             (self.elapsed.max(elapsed), self.busiest_share.max(share));
         if self.ledgers.iter().all(|it| it.is_new) {
@@ -81,10 +82,12 @@ impl NodeLimits {
         let (elapsed, share) =
             (std::mem::take(&mut self.elapsed), std::mem::take(&mut self.busiest_share));
         self.ledgers.iter_mut().for_each(|it| it.is_new = false);
-        self.waits.add(std::mem::take(&mut self.forwarded));
+        self.waits[Kind::Write as usize].add(std::mem::take(&mut self.forwarded));
         // A write needs both in turn, so either can be what it waits for.
         let share = (share + node.front_share()).min(1.0);
-        self.waits.adapt(&node.wait_limit, node.queue_length(), share, elapsed);
+        for (kind, in_flight) in node.queue_lengths().into_iter().enumerate() {
+            self.waits[kind].adapt(&node.wait_limits[kind], in_flight, share, elapsed);
+        }
         let stuck = self.ledgers.iter().map(|it| it.stuck).sum();
         let budgets = [(&node.requests, stuck), (&node.reads[0], 0), (&node.reads[1], 0)];
         let finished = std::mem::take(&mut self.finished);
@@ -128,7 +131,7 @@ mod tests {
             account.room_for_writes(ms(100))
         };
         let mut overloaded = Tally::default();
-        overloaded.waits.record(50, ms(2000));
+        overloaded.waits[Kind::Write as usize].record(50, ms(2000));
         assert!(end_interval(overloaded) < 10);
         account.record_forwarded_wait(8, ms(2));
         assert!(end_interval(Tally::default()) > 50);

@@ -23,6 +23,7 @@ pub(super) struct User {
     pub requests: Arc<Budget>,
     pub reads: [Arc<Budget>; 2],
     pub unary_writes: Arc<Budget>,
+    pub queued_reads: Arc<Budget>,
     pub forwards_by_leader: SharesByLeader,
     weight: AtomicU32,
     /// In calls a second, or 0 for none.
@@ -41,6 +42,7 @@ impl User {
             requests: node.requests.share(HELD_PER_FREE),
             reads: node.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
             unary_writes: node.unary_writes.share(1),
+            queued_reads: node.queued_reads.share(1),
             forwards_by_leader: Default::default(),
             weight: 1.into(),
             ceiling: 0.into(),

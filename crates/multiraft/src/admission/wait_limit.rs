@@ -1,4 +1,4 @@
-//! How many requests may be in flight for a new write to be answered while its caller still waits.
+//! How many writes may be in flight for a new one to be answered while its caller still waits.
 //!
 //! A limit on their number cannot say that, since one write may cost a hundred times another. So
 //! each finished write tells how many were ahead of it and how long it took, and the next is taken
@@ -12,14 +12,14 @@
 //! queue. It goes by the median write, so a few stuck shards do not refuse the others' writes.
 //!
 //! All wait in one queue. So on a busy host a connection with many in flight gets no more patience than the
-//! others have: 5 s, or the timeout of a quiet one once a long queue of writes has stood for a second. A queue
-//! that is mostly reads does not count. They are not rationed, so they would take all the room that writes gave up.
+//! others have: 5 s, or the timeout of a quiet one once a long queue has stood for a second.
+//!
+//! All of this holds for reads too, apart. Each [`Kind`] counts only its own requests as the queue, or one would
+//! take all the room that the other gave up. What the other adds to its wait is then part of the wait with no queue.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-
-use crate::Reply;
 
 /// From this share of its time in turns to that, a host goes from idle to busy.
 const BUSY: [f64; 2] = [0.35, 0.6];
@@ -41,6 +41,12 @@ const BURST_TIME: Duration = Duration::from_secs(1);
 const QUIET_CALLER_KEPT_FOR: Duration = Duration::from_secs(10);
 /// Of one interval.
 const MOST_SAMPLES: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Write,
+    Read,
+}
 
 /// What any thread may ask. An ordinary write costs it one load.
 #[derive(Default)]
@@ -113,22 +119,14 @@ impl WaitLimit {
 pub struct Samples {
     /// The requests that were ahead of each of some writes, itself included, and its wait.
     waits: Vec<(usize, Duration)>,
-    /// How many more reads there were than writes.
-    excess_reads: isize,
 }
 
 impl Samples {
     #[inline]
     pub fn record(&mut self, ahead: usize, wait: Duration) {
-        if self.waits.len() < MOST_SAMPLES {
+        if ahead > 0 && self.waits.len() < MOST_SAMPLES {
             self.waits.push((ahead, wait.max(Duration::from_micros(1))));
         }
-    }
-
-    #[inline]
-    pub fn count(&mut self, reply: &Reply) {
-        let is_read = matches!(reply, Reply::Answer(_) | Reply::Page(_));
-        self.excess_reads += isize::from(is_read) - isize::from(reply.ends_a_proposal());
     }
 }
 
@@ -145,10 +143,8 @@ pub struct Waits {
     host_share: f64,
     /// The last median wait, if next to nothing was in flight then.
     short_wait: Option<Duration>,
-    /// For how long `queued` has been long, and mostly of writes.
+    /// For how long `queued` has been long.
     crowded_for: Duration,
-    /// Of the requests that have finished since the last `adapt`, how many more were reads than writes.
-    excess_reads: isize,
     /// The shortest timeout of a quiet connection lately, and how long ago that was.
     quiet_caller: Option<(Duration, Duration)>,
 }
@@ -156,7 +152,6 @@ pub struct Waits {
 impl Waits {
     pub fn add(&mut self, samples: Samples) {
         self.samples.extend(samples.waits);
-        self.excess_reads += samples.excess_reads;
     }
 
     pub fn adapt(
@@ -209,8 +204,7 @@ impl Waits {
     }
 
     fn others_patience(&mut self, limit: &WaitLimit, elapsed: Duration) -> Duration {
-        let is_mostly_reads = std::mem::take(&mut self.excess_reads) > 0;
-        let is_crowded = self.queued > LONG_WAIT && !is_mostly_reads;
+        let is_crowded = self.queued > LONG_WAIT;
         self.crowded_for = if is_crowded { self.crowded_for + elapsed } else { Duration::ZERO };
         let newest = limit.quiet_timeout.lock().expect("nothing panics under it").take();
         let kept = self.quiet_caller.map(|(timeout, age)| (timeout, age + elapsed));
@@ -230,8 +224,6 @@ impl Waits {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::{Answer, Error};
-
     use super::*;
 
     const fn ms(millis: u64) -> Duration {
@@ -275,24 +267,19 @@ mod tests {
     }
 
     #[test]
-    fn a_hasty_caller_hurries_the_others_only_while_the_queue_is_mostly_writes() {
-        let patience_beside = |reads_per_write: usize| {
+    fn a_hasty_caller_hurries_the_others_once_a_long_queue_has_stood() {
+        let patience_after = |intervals: usize| {
             let (limit, mut waits) =
                 (WaitLimit::default(), Waits { host_share: 1.0, ..Waits::default() });
-            for _ in 0..20 {
-                let mut samples = Samples::default();
-                samples.record(1000, ms(300));
-                samples.count(&Reply::Failed(Error::Interrupted));
-                (0..reads_per_write)
-                    .for_each(|_| samples.count(&Reply::Answer(Answer::Item(None))));
-                waits.add(samples);
+            for _ in 0..intervals {
+                waits.samples.push((1000, ms(300)));
                 limit.note_quiet_caller(ms(100));
                 limit.on_refusal();
                 waits.adapt(&limit, 1000, 1.0, ms(100));
             }
             limit.shared_patience()
         };
-        assert_eq!([0, 3].map(patience_beside), SHARED_PATIENCE.map(Some));
+        assert_eq!([20, 5].map(patience_after), SHARED_PATIENCE.map(Some));
     }
 
     #[test]

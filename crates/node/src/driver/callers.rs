@@ -79,6 +79,8 @@ struct Entry {
     notes: Notes,
     /// Whether `replies` ends a write that has waited in the log.
     has_waited: bool,
+    /// Likewise for a read that has only queued.
+    has_read: bool,
     unanswered: usize,
     replies: SmallVec<[(u64, Reply); 1]>,
 }
@@ -155,6 +157,7 @@ impl Callers {
             submitted,
             notes: Notes::new(now),
             has_waited: false,
+            has_read: false,
             unanswered: 0,
             replies,
         };
@@ -199,7 +202,9 @@ impl Callers {
     ) -> usize {
         let late = Vec::from_iter(tags.map(|tag| Err((tag, Error::DeadlinePassed))));
         self.dropped += late.len() as u64;
-        self.ledger.record_wait(&requester.admitted, submitted.elapsed());
+        let waited = submitted.elapsed();
+        self.ledger.record_wait(&requester.admitted, waited);
+        self.ledger.record_read_wait(&requester.admitted, waited);
         self.enter_calls(late.into_iter(), requester, (submitted, now), &mut drop);
         0
     }
@@ -267,6 +272,7 @@ impl Callers {
         }
         self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
         entry.has_waited |= !is_retry && reply.ends_a_proposal();
+        entry.has_read |= charge_of(ticket).is_queued_read() && reply.answers_a_read();
         entry.replies.push((ticket.tag, reply));
     }
 
@@ -287,6 +293,7 @@ impl Callers {
                 mailbox,
                 submitted,
                 has_waited,
+                has_read,
                 unanswered,
                 replies,
                 admitted,
@@ -305,6 +312,9 @@ impl Callers {
             }
             if std::mem::take(has_waited) {
                 self.ledger.record_wait(admitted, took);
+            }
+            if std::mem::take(has_read) {
+                self.ledger.record_read_wait(admitted, took);
             }
             self.turnstile.on_left(admitted, replies.len(), clock::moment);
             admitted.settle();

@@ -296,3 +296,30 @@ fn reads_do_not_keep_writes_out_after_a_flood_beside_a_hasty_caller() {
     );
     sim.finish();
 }
+
+/// Each write takes over a quarter of its timeout with no write ahead of it, and reads are always in flight.
+#[test]
+fn reads_do_not_keep_out_writes_whose_own_timeouts_are_short() {
+    let shape = Shape { cpu_share: 0.9, ..Shape::plain(3, SHARDS).with_checkpoints_of(16 << 20) };
+    let mut sim = Sim::new(Seed(0), shape);
+    for (a, b) in [(0, 1), (1, 2), (0, 2)] {
+        sim.inject(Fault::LongLink(sim.nodes()[a], sim.nodes()[b], ms(30)));
+    }
+    let mut last_writes = Vec::new();
+    for step in 0..6000 {
+        let shard = ShardId(step / 5 % SHARDS);
+        let leader = sim.leader(shard).unwrap_or(sim.map().replicas(shard)[0]);
+        let query = Query::Get { partition: sim.partition_in(shard), key: "topic".into() };
+        sim.ask_as(CLIENT, leader, query);
+        if step % 5 == 0 {
+            let write = append_of(&mut sim, shard);
+            sim.send_as_with_timeout(CLIENT, leader, write, ms(150));
+            last_writes.extend((step >= 3000).then_some(write));
+        }
+        sim.run_for(ms(1));
+    }
+    sim.run_for(secs(1));
+    let served = last_writes.iter().filter(|&&write| sim.is_acknowledged(write)).count();
+    assert!(100 * served >= 95 * last_writes.len(), "only {served} writes were served");
+    sim.finish();
+}

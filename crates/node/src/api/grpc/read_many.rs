@@ -217,7 +217,7 @@ impl Many<'_> {
         let (group, over_ceiling) = group.split_at(account.calls_left().clamp(1, group.len()));
         let calls = Vec::from_iter(group.iter().map(call));
         let cost = calls.iter().map(|it| it.operation.cost()).fold(Load::default(), |a, b| a + b);
-        let admitted = account.admit(cost).map_err(refuse)?;
+        let admitted = account.admit_reads(cost, || clock::until(*deadline)).map_err(refuse)?;
         let (deadline, mailbox) = (*deadline, Arc::new(Mailbox::for_call(&self.buffers)));
         self.front.host.submit(calls, admitted, deadline, &mailbox);
 

@@ -13,6 +13,7 @@ use tonic::Status;
 use crate::api::forward::{Hop, Sought};
 use crate::api::{Context, FINGERPRINT, Front};
 use crate::driver::{Call, Mailbox, confine};
+use crate::os::clock;
 use crate::server::limits::refusals::refuse;
 
 impl Front {
@@ -64,7 +65,12 @@ impl Front {
 
     pub async fn call_host(&self, context: &Context, call: Call) -> Result<Response, Error> {
         self.host.check_running()?;
-        let admitted = context.account.admit(call.operation.cost()).map_err(refuse)?;
+        let (account, cost) = (&context.account, call.operation.cost());
+        let admitted = match call.operation {
+            Operation::Write(_) => account.admit(cost),
+            Operation::Read(_) => account.admit_reads(cost, || clock::until(context.deadline)),
+        };
+        let admitted = admitted.map_err(refuse)?;
         let mailbox = Mailbox::for_call(&context.buffers);
         match self.host.call(call, admitted, context.deadline, mailbox).await? {
             Reply::Written(written) => Ok(Response::Written(written)),

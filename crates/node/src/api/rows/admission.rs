@@ -1,7 +1,7 @@
 //! Which of the rows' calls the node takes on. Every question that they put to their [`Account`] is put here.
 //!
-//! A write is refused before it is routed or decoded, if it could not be answered within its timeout. Only its request
-//! id is read, to let the retry of a write that was taken go through.
+//! A call is refused before it is routed or decoded, if it could not be answered within its timeout. Only a write's
+//! request id is read, to let the retry of one that was taken go through.
 //!
 //! A timeout counts from when the node reads the call. So a node that cannot keep up with a socket would
 //! work for callers who have left, and never know. It refuses every unary write there until it has caught up.
@@ -13,13 +13,15 @@ use flotilla_http2::Refusal;
 use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES, Permit};
 use flotilla_proto::{PlainMessage, status_from_error};
 use flotilla_security::{Need, Role};
-use flotilla_types::{Error, Limit, RequestId};
+use flotilla_types::{Error, Limit, Moment, RequestId};
 use hyper::StatusCode;
 
 use super::Terms;
 use super::paced_refusals::{PacedRefusals, delay_for};
 use super::shedding::{self, Room, Shed, request_id};
+use crate::api::grpc::methods::Kind;
 use crate::api::{DEFAULT_TIMEOUT, parse_timeout};
+use crate::os::clock;
 use crate::server::limits::refusals;
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
@@ -60,18 +62,24 @@ pub(super) fn shed(
 ) -> Option<Shed> {
     let calls = account.room().requests;
     let all_fit = calls >= message.len() / SHORTEST_CALL_BYTES;
-    if all_fit && !account.limits_waits() {
+    if all_fit && !account.limits_waits() && !account.limits_reads() {
         return None;
     }
     let timeout = timeout_of(shedding::timeout_ms(message)?);
-    let room = Room { calls, writes: account.room_for_writes(timeout) };
+    let (writes, reads) = (account.room_for_writes(timeout), account.room_for_reads(timeout));
+    let room = Room { calls, writes, reads };
     // A call has at least two bytes.
-    if all_fit && room.writes >= message.len() / 2 {
+    if all_fit && writes.min(reads) >= message.len() / 2 {
         return None;
     }
     let shed = shedding::shed(message, room, CALLS_PER_MESSAGE, |id| account.let_retry_pass(id))?;
-    if room.writes < room.calls {
+    if shed.has_late_writes {
         account.on_refused_writes();
+    }
+    if shed.has_late_reads {
+        account.on_refused_reads();
+    }
+    if shed.has_late_writes || shed.has_late_reads {
         refusals.slow_down(timeout);
     }
     Some(shed)
@@ -86,7 +94,10 @@ pub(super) fn admit_first(
     while let count @ 1.. = message.call_count() {
         let cost = cost_of(message);
         let limit = match account.admit(cost) {
-            Ok(admitted) => return Some(admitted),
+            Ok(mut admitted) => {
+                admitted.count_reads(reads_in(message));
+                return Some(admitted);
+            }
             Err(limit) => limit,
         };
         let room = account.room();
@@ -95,6 +106,23 @@ pub(super) fn admit_first(
         refused.waiting.push_all(message.split_off(fitting), Error::Overloaded(limit));
     }
     None
+}
+
+/// For a unary call that is served here. A write must have been [let through](admit_write) already.
+pub(super) fn admit_one(
+    message: &PlainMessage<&[u8]>,
+    account: &Arc<Account>,
+    deadline: Moment,
+) -> Result<Admitted, Limit> {
+    match reads_in(message) {
+        0 => account.admit(cost_of(message)),
+        _ => account.admit_reads(cost_of(message), || clock::until(deadline)),
+    }
+}
+
+#[inline]
+fn reads_in(message: &PlainMessage<&[u8]>) -> usize {
+    message.encoded_calls().filter(|call| !Kind::is_write_field(call.kind())).count()
 }
 
 /// For a unary write, of which `request` may be only the start. Hold the permit until it has been answered.

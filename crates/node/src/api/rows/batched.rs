@@ -186,6 +186,9 @@ impl Batched {
                 Err((tag, error)) => self.refusals.waiting.push_all([tag].into_iter(), error),
             }
         }
+        let is_read =
+            |call: &&Call| matches!(call.operation, flotilla_multiraft::Operation::Read(_));
+        admitted.count_reads(calls.iter().filter(is_read).count());
         // First, so that each shard gets its calls in the order of the stream.
         round.submit();
         self.unanswered += calls.len();

@@ -257,7 +257,7 @@ impl Round {
     ) -> Result<Arc<Mailbox>, Error> {
         self.check_running()?;
         let tokens = self.membership()?.map.tokens().clone();
-        let admitted = context.account.admit(admission::cost_of(message)).map_err(refuse)?;
+        let admitted = admission::admit_one(message, &context.account, deadline).map_err(refuse)?;
         let new =
             Mailbox::for_call(&context.buffers).with_tray(&self.tray, self.address_of(stream));
         let mut spare = self.spare_mailboxes.pop();

@@ -43,7 +43,7 @@ impl PacedRefusals {
         self.waiting.count() == 0
     }
 
-    /// For writes that were refused because they would have waited too long.
+    /// For calls that were refused because they would have waited too long.
     pub fn slow_down(&mut self, timeout: Duration) {
         self.next_pause = delay_for(timeout).max(INTERVAL);
     }

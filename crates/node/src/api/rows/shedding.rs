@@ -22,12 +22,17 @@ const REQUEST_ID_FIELD: u32 = 2;
 pub struct Room {
     pub calls: usize,
     pub writes: usize,
+    pub reads: usize,
 }
 
+#[derive(Default)]
 pub struct Shed {
     /// A `StreamRequest` with the calls that fit. It is not checked.
     pub kept: Vec<u8>,
     pub refused_tags: Vec<u64>,
+    /// Whether any were refused for want of room for their kind.
+    pub has_late_writes: bool,
+    pub has_late_reads: bool,
 }
 
 /// `None` if the message is not one that a library would write.
@@ -49,7 +54,7 @@ pub fn shed(
     most_calls: usize,
     is_retry: impl Fn(RequestId) -> bool,
 ) -> Option<Shed> {
-    let mut shed = Shed { kept: Vec::new(), refused_tags: Vec::new() };
+    let mut shed = Shed::default();
     let (mut input, mut calls) = (message, 0);
     while !input.is_empty() {
         let before = input;
@@ -57,18 +62,21 @@ pub fn shed(
         if let (CALL_FIELD, Value::Bytes(call)) = field(&mut input)? {
             calls += 1;
             let (tag, write) = outline(call).filter(|_| calls <= most_calls)?;
-            let may_pass = |write| room.writes > 0 || request_id(write).is_some_and(&is_retry);
-            if room.calls == 0 || !write.is_none_or(may_pass) {
+            let (own_room, has_late) = match write {
+                Some(_) => (&mut room.writes, &mut shed.has_late_writes),
+                None => (&mut room.reads, &mut shed.has_late_reads),
+            };
+            if room.calls == 0
+                || *own_room == 0 && !write.and_then(request_id).is_some_and(&is_retry)
+            {
+                *has_late |= *own_room == 0;
                 if refused.is_empty() {
                     shed.kept.extend_from_slice(&message[..message.len() - before.len()]);
                 }
                 refused.push(tag);
                 continue;
             }
-            room = Room {
-                calls: room.calls - 1,
-                writes: room.writes.saturating_sub(write.is_some().into()),
-            };
+            (room.calls, *own_room) = (room.calls - 1, own_room.saturating_sub(1));
         }
         if !refused.is_empty() {
             shed.kept.extend_from_slice(&before[..before.len() - input.len()]);
@@ -165,7 +173,7 @@ mod tests {
         for (calls, writes, refused) in cases {
             let (mut expected, bytes) = (message(), message().encode_to_vec());
             assert_eq!(timeout_ms(&bytes), Some(200));
-            let shed = shed(&bytes, Room { calls, writes }, 5, |id| id == RETRIED);
+            let shed = shed(&bytes, Room { calls, writes, reads: 9 }, 5, |id| id == RETRIED);
             let (kept, tags) = shed.map_or((bytes, vec![]), |it| (it.kept, it.refused_tags));
             expected.calls.retain(|call| !refused.contains(&call.tag));
             assert_eq!(
@@ -173,6 +181,14 @@ mod tests {
                 (expected, refused)
             );
         }
+    }
+
+    #[test]
+    fn a_read_that_would_be_late_is_refused_and_takes_no_write_with_it() {
+        let room = Room { calls: 9, writes: 9, reads: 0 };
+        let shed = shed(&message().encode_to_vec(), room, 5, |_| true).unwrap();
+        assert_eq!(shed.refused_tags, [2]);
+        assert!(shed.has_late_reads && !shed.has_late_writes);
     }
 
     #[test]
@@ -207,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_message_that_is_cut_short_or_has_too_many_calls_is_left_whole() {
-        let (bytes, room) = (message().encode_to_vec(), Room { calls: 0, writes: 0 });
+        let (bytes, room) = (message().encode_to_vec(), Room { calls: 0, writes: 0, reads: 0 });
         assert!(
             shed(&bytes[..bytes.len() - 1], room, 5, |_| false).is_none()
                 && shed(&bytes, room, 4, |_| false).is_none()
