@@ -1,6 +1,6 @@
 # Readers that had seen lost writes were not told
 
-Independent tests found all five. Each was a shard that could not tell, and said yes.
+Independent tests found the first five. Each was a shard that could not tell, and said yes.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -9,6 +9,7 @@ Independent tests found all five. Each was a shard that could not tell, and said
 | After a recovery that undid a room's restore, a reader went on from `resume_from` and lacked 5 records of 11 | The shard assumed that a lost history had kept every earlier record | `resume_from` is always 0 |
 | A reader of a first restore passed over two records of a second, and its trim removed them | A restored log took any cursor that its own shard had given | The past shards judge every cursor up to the restore, and each vouches only for the time that it had the room |
 | A lost cursor was taken after 66 restarts, after 16 restores of its room, or once a writer had trimmed `flotilla/restore` | Bounded lists, and a log's state that any trim rewrote | From format 8 no such gap is forgotten. Past shards have no limit, and that log takes no trim, edit, age or drop |
+| By reading: a follower was not told of a trim of records that it had never seen | Its cursor's `through` was of a lost history that had skipped further, and a trim below that counted as old news | Any trim is news to a follower whose `through` lies in a gap |
 
 [The decision](../decisions/gaps-are-kept.md) has the options.
 

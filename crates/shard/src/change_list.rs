@@ -227,8 +227,14 @@ impl Shard {
     }
 
     /// Whether any log may have been given records after that version which are shown below it.
-    pub fn may_have_restored_since(&self, version: u64) -> bool {
+    fn may_have_restored_since(&self, version: u64) -> bool {
         self.header.last_restored() > version
+    }
+
+    /// Whether a follower that has had every change up to `through` may yet lack records that are shown below that.
+    /// They may have been restored since, or `through` may be of a lost history that had skipped further than this one.
+    pub fn may_have_records_unseen_at(&self, through: u64) -> bool {
+        self.may_have_restored_since(through) || self.header.was_lost(through.saturating_add(1))
     }
 
     /// For a watch of a key or a prefix that has had every change up to `after`.

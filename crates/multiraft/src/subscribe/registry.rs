@@ -275,7 +275,7 @@ impl Registry {
                             }
                             Joins::Later => {
                                 let had = wanted.start.through().unwrap_or(0);
-                                let may_be_restored = state.may_have_restored_since(had);
+                                let may_be_restored = state.may_have_records_unseen_at(had);
                                 Notice::Behind { id, through, may_be_restored }
                             }
                             Joins::Never(error) => Notice::Refused { id, error },

@@ -106,6 +106,21 @@ fn a_lost_cursor_is_refused_though_its_log_has_no_record_before_it() {
     }
 }
 
+/// Its log had no lost record, so it is not refused. But it must hear of a trim of the record that it never saw.
+#[test]
+fn a_follower_whose_lost_history_skipped_further_may_lack_records_below_its_cursor() {
+    let [mut lost, mut shard] = [(); 2].map(|_| with_records(1));
+    elect(&mut lost, Some(1 << 30));
+    let through = write(&mut lost, put("key", 1)).unwrap()[0].version;
+    let [unseen, later] = [(); 2].map(|_| {
+        elect(&mut shard, Some(9));
+        append_to(&mut shard)
+    });
+    assert!((unseen..later).contains(&through));
+    let may_lack = [through, 1, unseen].map(|it| shard.shard.may_have_records_unseen_at(it));
+    assert_eq!(may_lack, [true, false, false]);
+}
+
 #[test]
 fn a_watch_gets_its_state_while_a_skip_is_owed_and_not_after_a_failover() {
     for draw in [None, Some(9)] {
