@@ -263,6 +263,11 @@ impl Header {
         })
     }
 
+    /// Whether its writes up to `counter` are those of any history that stood there.
+    pub fn has_been_at(&self, counter: u64) -> bool {
+        counter <= self.counter && self.numbers().is_some_and(|it| it.have_been_at(counter))
+    }
+
     /// Whether only a recovery can have taken another copy of this shard as far as `counter`.
     pub fn is_outlived_at(&self, counter: u64) -> bool {
         Epoch::of(counter) > Epoch::of(self.counter) && counter - self.counter > LEAP / 2

@@ -320,13 +320,17 @@ impl Numbers {
         parting.filter(|(last, _)| seen - last <= NEAR).map_or(0, |(_, settled)| settled + 1)
     }
 
+    /// Whether the counter has stood at `number`, which is not beyond it, whatever has been undone since.
+    pub fn have_been_at(&self, number: u64) -> bool {
+        match &self.old_spans {
+            Some(spans) if number <= self.last_old => spans.has_been_at(number),
+            _ => self.gap_at(number).is_none(),
+        }
+    }
+
     /// Whether the counter has stood at `number`, which is not beyond it, and nothing has been undone since.
     pub fn came_from(&self, number: u64) -> bool {
-        number >= self.whole_from
-            && match &self.old_spans {
-                Some(spans) if number <= self.last_old => spans.has_been_at(number),
-                _ => self.gap_at(number).is_none(),
-            }
+        number >= self.whole_from && self.have_been_at(number)
     }
 
     /// All but the old spans.

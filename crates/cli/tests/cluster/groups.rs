@@ -530,7 +530,8 @@ async fn requests_out_of_turn_and_state_that_was_overwritten_are_refused_and_los
 }
 
 #[tokio::test]
-async fn a_group_outlasts_a_restart_and_starts_from_the_beginning_after_a_recovery_or_a_restore() {
+async fn a_group_outlasts_a_restart_and_goes_back_to_its_start_after_a_recovery_and_to_the_beginning_after_a_restore()
+ {
     let (mut cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     let client = cluster.client().await;
     client.append("chat/a", "messages", "old").await.unwrap();
@@ -547,11 +548,11 @@ async fn a_group_outlasts_a_restart_and_starts_from_the_beginning_after_a_recove
     cluster.run("recover --went-back --accept-data-loss").await.text();
     let restored = new_cluster(1, 3).await;
     restored.run(&format!("restore {}", directory.display())).await.text();
-    for cluster in [&cluster, &restored] {
+    for (cluster, wanted) in [(&cluster, &["new"][..]), (&restored, &["old", "new"])] {
         let mut member = cluster.client().await.group("push", from_now());
         let changes = take_until(&mut member, "new").await;
         assert!(matches!(changes[0].kind, Kind::Reset(_)));
-        assert_eq!(records(&changes), ["old", "new"]);
+        assert_eq!(records(&changes), wanted);
     }
 }
 

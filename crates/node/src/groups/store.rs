@@ -24,7 +24,7 @@ use flotilla_client::{Changes, Client, FeedCursor, FeedOptions};
 use flotilla_proto::v1::{self, GroupDefinition, GroupMember};
 use flotilla_shard::feed::Position;
 use flotilla_types::feed::GROUPS_PREFIX;
-use flotilla_types::{Condition, Error, Guard, Item, Mutation, WallTime};
+use flotilla_types::{Condition, Error, FormatVersion, Guard, Item, Mutation, WallTime};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tokio::time::{sleep, timeout};
@@ -380,7 +380,9 @@ impl Store {
         caller: &Caller,
     ) -> Result<Positions, Error> {
         let count = caller.membership.map.shard_count();
-        let now = (0..count).map(|shard| (shard, Bytes::from_static(Position::FROM_NOW)));
+        let is_for_good = caller.membership.map.format() >= FormatVersion::V8;
+        let now = if is_for_good { Position::FROM_NOW_FOR_GOOD } else { Position::FROM_NOW };
+        let now = (0..count).map(|shard| (shard, Bytes::from_static(now)));
         let (mut feed, mut present) =
             (self.feed(definition, |_| true, now.collect(), 0, caller), Positions::new());
         while present.len() < count as usize {

@@ -82,7 +82,7 @@ impl Shard {
     ) -> Result<Walk, Error> {
         self.check_serving()?;
         let position = &mut request.position;
-        position.begin_if_from_now(self.point());
+        position.begin_if_from_now(self.point(), self.standing());
         // This may be one of the nodes that a recovery gave up on.
         if position.counters().any(|it| self.header.is_outlived_at(it))
             && position.last_page.is_none_or(|it| it.epoch > self.header.epoch())
@@ -96,7 +96,7 @@ impl Shard {
                 .is_none_or(|it| self.header.had_reached(it.time, position.through));
         let begins_with_reset = !is_ours && !position.has_nothing();
         if !is_ours {
-            position.begin(self.point());
+            position.begin(self.point(), &self.header);
         }
         if let Some(sweep) = &mut position.sweep {
             sweep.began.get_or_insert(self.point());

@@ -3,6 +3,7 @@
 //! ```text
 //! position   2 │ through │ swept point │ applied │ sweep │ part* │ checksum u32              varints
 //!            3 │ through │ swept point │ applied │ epoch │ time │ sweep │ part* │ checksum u32   format 7
+//!            5 │ start │ either of those, with one checksum for all                              format 8
 //! point      counter − through │ time │ generation
 //! sweep      0, or 1 │ began point │ place
 //! part       through │ place
@@ -12,6 +13,7 @@
 //! The difference is a zigzag. The checksum is a CRC-32 that starts from the shard's number. In format 5
 //! a position was `1 │ through │ swept point │ part*`. No bytes stand for a consumer that has
 //! nothing, a lone 0 for one that may have anything, and a lone 4 for one that wants nothing older than its first page.
+//! In format 8 a lone 6 is as a 4, but its later positions have the `start`.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::feed::{Change, Kind};
@@ -20,12 +22,14 @@ use flotilla_types::{Epoch, Error, ShardId, ShardTime, Token};
 
 use super::{Standing, Stored};
 use crate::Slot;
+use crate::header::Header;
 use crate::keys::{self, Key, NAME_AT, Partition, Parts, Space};
 use crate::pack::{unzigzag, zigzag};
 
 const UNCHECKED: u8 = 1;
 const CHECKED: u8 = 2;
 const WITH_LAST_PAGE: u8 = 3;
+const WITH_START: u8 = 5;
 /// Each walk that is cut short can leave one more. Beyond this two are joined, and some changes come again.
 /// A group's walk [leaves so few](super::Walk::run) that none of its records does.
 const MOST_PARTS: usize = 3;
@@ -43,8 +47,10 @@ pub struct Position {
     /// It has nothing stale of `rest`, and so need not be told what has gone there. Not stored, since a
     /// consumer that crashes may have more than its cursor says.
     pub(super) lacks_the_rest: bool,
-    /// Until its first page.
-    is_from_now: bool,
+    /// Until its first page: the bytes by which it asked to begin from now.
+    from_now: Option<&'static [u8]>,
+    /// It wants nothing up to this counter, even after a reset.
+    start: u64,
     pub(super) sweep: Option<Box<Sweep>>,
     /// `None` before format 7.
     pub(super) last_page: Option<LastPage>,
@@ -168,9 +174,13 @@ impl Position {
     /// The bytes for a consumer that wants nothing older than its first page. They take format 7.
     pub const FROM_NOW: &[u8] = &[4];
 
-    pub(super) fn begin_if_from_now(&mut self, now: Point) {
-        if std::mem::take(&mut self.is_from_now) {
+    /// The same, even after a reset. They take format 8.
+    pub const FROM_NOW_FOR_GOOD: &[u8] = &[6];
+
+    pub(super) fn begin_if_from_now(&mut self, now: Point, shard: Standing) {
+        if let Some(asked) = self.from_now.take() {
             self.swept = Some(now);
+            self.start = if asked == Position::FROM_NOW_FOR_GOOD { shard.counter } else { 0 };
         }
     }
 
@@ -192,8 +202,10 @@ impl Position {
         end >= first.from.key(Slot(0)) && self.may_await(stored.mark)
     }
 
-    pub(super) fn begin(&mut self, now: Point) {
-        self.rest = vec![Part { from: Place::default(), through: 0 }];
+    pub(super) fn begin(&mut self, now: Point, shard: &Header) {
+        // If the start was lost, a write that survives below it may have been acknowledged only after it.
+        self.start = if shard.has_been_at(self.start) { self.start } else { 0 };
+        self.rest = vec![Part { from: Place::default(), through: self.start }];
         (self.swept, self.sweep, self.lacks_the_rest) = (Some(now), None, true);
     }
 
@@ -289,9 +301,10 @@ impl Position {
         self.sweep.as_ref().and_then(|it| it.began).or(self.swept)
     }
 
-    /// Those that the shard must have had. A blank shard's is 0 in any history.
+    /// Those that the shard must have had. A blank shard's is 0 in any history, and the start outlasts a reset.
     pub(super) fn counters(&self) -> impl Iterator<Item = u64> {
-        let throughs = self.rest.iter().map(|it| it.through).chain([self.through]);
+        let parts = self.rest.iter().map(|it| it.through).filter(|&it| it != self.start);
+        let throughs = parts.chain([self.through]);
         let points = self.swept.into_iter().chain(self.sweeps_to());
         throughs.filter(|&it| it > 0).chain(points.map(|it| it.counter))
     }
@@ -300,9 +313,13 @@ impl Position {
     pub fn encode(&self, shard: ShardId, out: &mut Vec<u8>) {
         let Some(swept) = self.swept else {
             let unknown: &[u8] = if self.lacks_the_rest { &[] } else { &[0] };
-            return out.extend(if self.is_from_now { Position::FROM_NOW } else { unknown });
+            return out.extend(self.from_now.unwrap_or(unknown));
         };
-        let start = out.len();
+        let first = out.len();
+        if self.start > 0 {
+            out.push(WITH_START);
+            out.varint(self.start);
+        }
         out.push(if self.last_page.is_some() { WITH_LAST_PAGE } else { CHECKED });
         out.varint(self.through);
         swept.encode(self.through, out);
@@ -319,17 +336,19 @@ impl Position {
             out.push(0);
         }
         encode_parts(&self.rest, out);
-        out.extend(checksum(shard, &out[start..]));
+        out.extend(checksum(shard, &out[first..]));
     }
 
     pub fn decode(shard: ShardId, bytes: &[u8]) -> Result<Position, Error> {
+        let from_now = |asked| Ok(Position { from_now: Some(asked), ..Position::default() });
         let decoded = match (bytes, bytes.split_last_chunk()) {
             ([] | [0], _) => {
                 Ok(Position { lacks_the_rest: bytes.is_empty(), ..Position::default() })
             }
-            (Position::FROM_NOW, _) => Ok(Position { is_from_now: true, ..Position::default() }),
+            (Position::FROM_NOW, _) => from_now(Position::FROM_NOW),
+            (Position::FROM_NOW_FOR_GOOD, _) => from_now(Position::FROM_NOW_FOR_GOOD),
             ([UNCHECKED, ..], _) => Position::decode_known(&mut Decoder(bytes)),
-            ([CHECKED | WITH_LAST_PAGE, ..], Some((body, sum)))
+            ([CHECKED | WITH_LAST_PAGE | WITH_START, ..], Some((body, sum)))
                 if *sum == checksum(shard, body) =>
             {
                 Position::decode_known(&mut Decoder(body))
@@ -340,9 +359,13 @@ impl Position {
     }
 
     fn decode_known(input: &mut Decoder) -> Result<Position, Malformed> {
-        let (layout, through) = (input.byte()?, input.varint()?);
+        let (start, layout) = match input.byte()? {
+            WITH_START => (input.varint()?, input.byte()?),
+            layout => (0, layout),
+        };
+        let through = input.varint()?;
         let swept = Some(Point::decode(through, input)?);
-        let mut position = Position { swept, through, ..Position::default() };
+        let mut position = Position { swept, through, start, ..Position::default() };
         if layout != UNCHECKED {
             position.applied = input.varint()?;
             if layout == WITH_LAST_PAGE {

@@ -510,3 +510,46 @@ fn a_group_whose_walks_are_cut_short_gets_each_record_once_or_is_told_that_it_ha
         assert!(awaited.is_subset(&given), "seed {seed}: a record has gone in silence");
     }
 }
+
+#[test]
+fn after_a_recovery_a_group_from_now_gets_all_but_what_is_shown_to_precede_its_start() {
+    let history = |appends| {
+        let mut replica = Replica::in_memory();
+        replica.propose(Command::leap(&Leap { term: 1, ..Leap::default() })).unwrap();
+        let positions = Vec::from_iter((0..appends).map(|_| replica.write(append(10))));
+        (replica, positions)
+    };
+    // The survivor has 100 records, and so lacks the last start.
+    for (before_the_start, is_left_out) in [(40, true), (100, true), (120, false)] {
+        let mut position = Position::decode(ShardId(0), Position::FROM_NOW_FOR_GOOD).unwrap();
+        page_for_a_group(&history(before_the_start).0, &mut position);
+        let (mut survivor, mut wanted) = history(100);
+        wanted.drain(..if is_left_out { before_the_start } else { 0 });
+        for epoch in 1..=2 {
+            survivor
+                .propose(Command::start_epoch(EpochStart::drawn(Epoch(epoch), 1 << 41)))
+                .unwrap();
+            wanted.push(survivor.write(append(10)));
+            let mut changes = Vec::new();
+            while changes.is_empty() || !position.is_whole() {
+                let mut cursor = Vec::new();
+                position.encode(ShardId(0), &mut cursor);
+                position = Position::decode(ShardId(0), &cursor).unwrap();
+                changes.extend(page_for_a_group(&survivor, &mut position).unpack());
+            }
+            assert!(matches!(changes[0].kind, Kind::Reset(_)));
+            assert_eq!(Vec::from_iter(changes[1..].iter().map(|it| it.version)), wanted);
+        }
+    }
+}
+
+#[test]
+fn a_cursor_with_a_start_keeps_its_bytes() {
+    let mut replica = Replica::in_memory();
+    (0..3).for_each(|_| _ = replica.write(append(10)));
+    let (mut position, mut cursor) = (Position::decode(ShardId(0), &[6]).unwrap(), Vec::new());
+    page_for_a_group(&replica, &mut position);
+    position.encode(ShardId(0), &mut cursor);
+    expect_test::expect_file!["../fixtures/v8/feed-position.hex"]
+        .assert_eq(&format!("{:x}\n", Bytes::from(cursor)));
+}
