@@ -7,7 +7,7 @@
 //! - A stream's date was turned into a TTL by the clocks of its making, and they have since been set back. The
 //!   shard's time then [waits](Dated::hold), until a review has lengthened those that would end before their dates.
 //! - A stream with a TTL has been removed, and may have been the last that stops the shard's time on full disks.
-//! - One write has dropped the keys of more streams than it could free the logs of. Time waits for that too.
+//! - One write of format 6 or 7 has dropped the keys of more streams than it could free the logs of. Time waits for that too.
 //!
 //! Writes wait for each step, so a step must be short, and it must end at the same place on every replica. Those
 //! differ in the dead marks that they still hold, so none can count marks. Instead each step also looks a page ahead, and the

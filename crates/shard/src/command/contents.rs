@@ -68,6 +68,7 @@ pub(crate) struct Batch<'a> {
     pub is_of_format_7: bool,
     /// Then a trim is refused at any position that was lost, as a read is, even if it would remove nothing.
     /// And an import's first record for a stream with no `config` leaves that stream's keys.
+    /// And a drop of more streams' keys than it can free the logs of is refused.
     pub is_of_format_8: bool,
     /// Formats 3 and 4 had none.
     pub fingerprint: Option<Fingerprint>,

@@ -26,7 +26,9 @@ use smallvec::SmallVec;
 
 pub(crate) use self::dates::Dates;
 pub(crate) use self::expiry::IdExpiry;
-pub(crate) use self::outcome::{Encoded, FirstWrite, Outcome, Remembered, reads_too_much};
+pub(crate) use self::outcome::{
+    Encoded, FirstWrite, Outcome, Remembered, drops_too_many_streams, reads_too_much,
+};
 pub(crate) use self::set::IdSet;
 use crate::scoped_id::ScopedId;
 use crate::spare::Spare;

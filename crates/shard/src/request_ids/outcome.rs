@@ -18,6 +18,7 @@
 //!           9                                      the stream is closed (format 6)
 //!           10 │ where to read again               the same as 7, if that is not 0 (format 7)
 //!           11 │ step │ 2, 3, 5 or 6               that failure, at a step of a longer batch (format 7)
+//!           12                                     it drops the keys of too many streams (format 8)
 //! ```
 
 use std::num::NonZeroU32;
@@ -151,6 +152,7 @@ impl<'a> Encoded<'a> {
             Err(Error::NotACounter) => scratch.push(2),
             Err(Error::CounterOverflow) => scratch.push(3),
             Err(error) if *error == reads_too_much() => scratch.push(4),
+            Err(error) if *error == drops_too_many_streams() => scratch.push(12),
             Err(Error::NoSuchRecord) => scratch.push(5),
             Err(Error::TimeOutOfOrder) => scratch.push(6),
             Err(Error::ForeignPosition { resume_from: 0 }) => scratch.push(7),
@@ -180,6 +182,7 @@ impl<'a> Encoded<'a> {
             2 => Err(Error::NotACounter),
             3 => Err(Error::CounterOverflow),
             4 => Err(reads_too_much()),
+            12 => Err(drops_too_many_streams()),
             5 => Err(Error::NoSuchRecord),
             6 => Err(Error::TimeOutOfOrder),
             7 => Err(Error::from_another_history()),
@@ -224,6 +227,14 @@ impl<'a> Encoded<'a> {
 pub(crate) fn reads_too_much() -> Error {
     let limit = limits::BATCH_READ_BYTES;
     Error::Invalid(format!("the keys that the batch guards or increments hold over {limit} bytes"))
+}
+
+pub(crate) fn drops_too_many_streams() -> Error {
+    Error::Invalid(
+        "the batch drops the keys of more streams with lifetimes than one write can. Drop narrower \
+         prefixes, such as `flotilla/stream/1`, or the whole partition"
+            .into(),
+    )
 }
 
 fn decode_effects(mut decoder: Decoder) -> Result<Effects, Malformed> {

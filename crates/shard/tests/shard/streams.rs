@@ -460,3 +460,23 @@ fn all_keys_can_be_dropped_beside_streams_whose_names_come_to_megabytes() {
     assert!(room.shard.time() >= ShardTime(0) + TTL);
     assert!((0..27_000).all(|number| has_records(room, format!("{number:0500}"))));
 }
+
+#[test]
+fn in_format_8_a_drop_of_too_many_streams_keys_is_refused_and_the_shards_time_goes_on() {
+    let room = &mut room_of_streams(27_000, 500);
+    let write = room.new_write(room.wall(), Mutation::DropKeys { prefix: Bytes::new() });
+    let refusal = room.send_in_format(8, &write);
+    assert!(
+        matches!(&refusal, Err(Error::Invalid(why)) if why.contains("narrower")),
+        "{refusal:?}"
+    );
+    room.reload();
+    assert_eq!(room.send_in_format(8, &write), refusal, "a retry is told the same");
+    assert!(!room.shard.awaits_review());
+
+    let [dropped, kept] = [1, 26_999].map(|number| format!("{number:0500}"));
+    let prefix = format!("flotilla/stream/500:{}", &dropped[..496]).into();
+    send_in(8, room, &[Mutation::DropKeys { prefix }]).unwrap();
+    room.wait(TTL * 2);
+    assert_eq!([dropped, kept].map(|it| has_records(room, it)), [true, false]);
+}
