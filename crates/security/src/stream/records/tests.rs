@@ -1,3 +1,6 @@
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use tokio_rustls::TlsStream;
 
 use super::*;
@@ -129,4 +132,65 @@ async fn messages_may_span_records_and_nothing_is_delivered_after_the_end() {
     server.seal([&b"late"[..]], &mut sealed);
     assert_eq!(client.opened(&sealed), b"last");
     assert!(!client.is_open().unwrap());
+}
+
+/// Random records, most of them under the right key, so that they reach the rules behind the cipher.
+fn random_records(sender: &mut Records, rng: &mut StdRng) -> (Vec<u8>, Vec<u8>) {
+    let (mut sealed, mut data) = (Vec::new(), Vec::new());
+    for _ in 0..rng.random_range(1..40) {
+        let longest = 1usize << rng.random_range(0..15u32);
+        let length = rng.random_range(0..=longest);
+        let content = Vec::from_iter((0..length).map(|_| rng.random_range(1..=255u8)));
+        match rng.random_range(0..40) {
+            0 => {
+                let kind = *[0, 20, ALERT, HANDSHAKE].choose(rng).unwrap();
+                // With no kind of its own, it takes its last byte's.
+                let content = Vec::from_iter(content.into_iter().filter(|&it| it != DATA));
+                sealed.extend(sender.forge(kind, &content));
+            }
+            1 => sealed.extend(content),
+            2 if !sealed.is_empty() => {
+                let place = rng.random_range(0..sealed.len());
+                sealed[place] ^= 1 << rng.random_range(0..8);
+            }
+            3 => sender.seal_end(&mut sealed),
+            4..10 => {
+                let [_, length @ ..] = (content.len() as u32).to_be_bytes();
+                let ticket = [&[NEW_SESSION_TICKET][..], &length, &content].concat();
+                for piece in ticket.chunks(rng.random_range(1..=ticket.len()).min(1 << 14)) {
+                    sealed.extend(sender.forge(HANDSHAKE, piece));
+                }
+            }
+            10..16 => sender.replace_own_key(&mut sealed),
+            _ => {
+                sender.seal([&content[..]], &mut sealed);
+                data.extend(content);
+            }
+        }
+    }
+    (sealed, data)
+}
+
+#[tokio::test]
+async fn random_records_give_only_the_start_of_what_was_sent_and_the_same_however_they_are_cut() {
+    let (mut whole, mut broken) = (0, 0);
+    for seed in 0..120 {
+        let mut outcomes = Vec::new();
+        for longest_piece in [usize::MAX, 1 << (seed % 12)] {
+            let (mut ends, rng) = (ends().await, &mut StdRng::seed_from_u64(seed));
+            ends.rotate_left(usize::from(seed % 4 > 0));
+            let [sender, receiver] = &mut ends;
+            let ((sealed, sent), mut got) = (random_records(sender, rng), Vec::new());
+            for piece in sealed.chunks(longest_piece) {
+                got.extend(receiver.opened(piece));
+                assert!(receiver.state.partial.len() <= 2 * MOST_CONTENT_BYTES, "seed {seed}");
+            }
+            assert!(sent.starts_with(&got), "seed {seed}");
+            outcomes.push((got.len(), got == sent, receiver.is_open().ok()));
+        }
+        assert_eq!(outcomes[0], outcomes[1], "seed {seed}");
+        whole += usize::from(outcomes[0].1);
+        broken += usize::from(outcomes[0].2.is_none());
+    }
+    assert!(whole > 10 && broken > 10, "{whole} were whole, and {broken} broken");
 }
