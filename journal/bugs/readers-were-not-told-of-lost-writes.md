@@ -19,4 +19,4 @@ Two of 3,000 seeds failed because the simulator expected no refusal from a shard
 
 **Cost.** A reader that is refused reads its whole log again. A follower that began at the end of a room after its backup is refused at a restore, where it used to miss the restored records. An idle shard gives resuming watches their whole state from a restart of all its nodes until its next write.
 
-**What has no fix.** After a return to copies with no `recover`, a feed's consumer may have applied changes beyond the cursor that it stored. That cursor is the same, byte for byte, as one from an ordinary restart, and no restart may reset a feed. The manual says to store changes and cursor together.
+**What has no fix.** After a return to copies with no `recover`, a feed's consumer may have applied changes beyond the cursor that it stored. That cursor is the same, byte for byte, as one from an ordinary restart, and no restart may reset a feed. It is listed as `feed-keeps-lost-changes`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_shard::{ChangeLists, CheckedChunk, Command, Contents, Lacks, Leap, STRIDE};
 use flotilla_types::*;
 use rand::rngs::SmallRng;
@@ -144,6 +145,18 @@ fn a_feed_that_saw_a_lost_expiry_gets_a_reset_though_the_first_write_counts_no_t
     elect(&mut shard, Some(9));
     write(&mut shard, age(1000)).unwrap();
     assert!(resets(&shard, &mut feed_of(&lost)) && !resets(&shard, &mut own));
+}
+
+#[test]
+#[known_issue("feed-keeps-lost-changes", fails_with = "it keeps the lost record")]
+fn a_feed_that_had_applied_a_lost_change_beyond_its_stored_cursor_gets_a_reset() {
+    let [mut lost, mut shard] = [(); 2].map(|_| with_records(1));
+    let mut stored = feed_of(&lost);
+    append_to(&mut lost);
+    assert!(!resets(&lost, &mut stored.clone()));
+    elect(&mut shard, Some(9));
+    append_to(&mut shard);
+    assert!(resets(&shard, &mut stored), "it keeps the lost record");
 }
 
 /// The leap is passed over only once the trim's facts have been gathered.
