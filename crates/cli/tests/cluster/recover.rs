@@ -244,3 +244,31 @@ async fn recover_does_not_give_up_a_node_whose_queue_of_connections_is_full() {
     let refusal = plan.carry_out(Epoch(0), PATIENCE).await.unwrap_err();
     assert!(refusal.to_string().contains("may only be frozen"), "{refusal}");
 }
+
+/// Nodes 2 and 3 come back with certificates of another authority, so neither the survivor nor the admin is heard.
+#[tokio::test]
+async fn recover_does_not_give_up_running_nodes_that_answer_it_with_an_error() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.secure().await;
+    cluster.found(3, 1).await;
+    cluster.kill([1, 2]);
+    let other = cluster.certs().with_file_name("other-certs");
+    let host = cluster.addr(0).split(':').next().unwrap().to_owned();
+    for line in ["ca".into(), format!("node --host {host}")] {
+        crate::harness::run(&format!("cert {line} --dir {}", other.display())).await.text();
+    }
+    for node in [1, 2] {
+        cluster.shell(&format!("cp -a other-certs node-{node}.certs")).await;
+        cluster.restart(node);
+        eventually("it listens", async || TcpStream::connect(cluster.addr(node)).await.is_ok())
+            .await;
+    }
+    eventually("it says why it refuses", async || {
+        let outcome = cluster.run("recover --lost 2,3 --accept-data-loss").await;
+        assert_eq!(outcome.status, Some(1), "{outcome:?}");
+        outcome.stderr.contains("may be running")
+    })
+    .await;
+    cluster.kill([1, 2]);
+    recover_without(&cluster, &[1, 2]).await;
+}

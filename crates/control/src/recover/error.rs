@@ -41,6 +41,11 @@ pub enum RecoverError {
     )]
     Frozen(NodeId),
     #[error(
+        "the address of node {0} accepts connections, so that node may be running, but a call there failed: {1}. Mend \
+         that and bring the node back, which loses nothing, or stop whatever listens there"
+    )]
+    Unidentified(NodeId, String),
+    #[error(
         "node {0} runs, but has yet to start its replicas, which may be needed. Its log says why"
     )]
     Starting(NodeId),

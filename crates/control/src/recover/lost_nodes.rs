@@ -16,9 +16,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::{CALL_TIMEOUT, RecoverError};
-use crate::dial::FAN_OUT;
-use crate::spread;
+use crate::dial::{Client, FAN_OUT, call};
 use crate::survey::{Survey, present};
+use crate::wire::introduction::Allegiance;
+use crate::{spread, wire};
 
 const SIGN_OF_LIFE_WAIT: Duration = Duration::from_secs(2);
 /// No program can listen on it, so only the kernel sees the attempt.
@@ -36,7 +37,7 @@ pub(super) fn check_lost(
         }
     }
     let is_too_old =
-        |(_, report): &(_, &crate::wire::NodeReport)| report.newest_format < FormatVersion::V7.0;
+        |(_, report): &(_, &wire::NodeReport)| report.newest_format < FormatVersion::V7.0;
     match survey.reports.iter().find(is_too_old) {
         Some((&node, _)) => Err(RecoverError::TooOld(node)),
         None => Ok(()),
@@ -70,11 +71,24 @@ async fn check_one(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> Result
         }
         (Err(_), Ok(Ok(_))) => Err(RecoverError::Frozen(seat.id)),
         // A frozen node's port falls silent once its queue of connections is full.
-        (Err(_), Err(_)) if answers_elsewhere(dialer, &addrs).await => {
+        (Err(_) | Ok(Err(_)), Err(_)) if answers_elsewhere(dialer, &addrs).await => {
             Err(RecoverError::Frozen(seat.id))
+        }
+        (Ok(Err(status)), Ok(Ok(_))) if !is_another_node(dialer, map, seat).await => {
+            Err(RecoverError::Unidentified(seat.id, status.message().into()))
         }
         _ => Ok(()),
     }
+}
+
+/// Whether what runs at the seat's address says that it has none of this cluster's data. No error shows that, since
+/// the node itself fails calls while it starts, is full, or distrusts the caller.
+async fn is_another_node(dialer: &Dialer, map: &ClusterMap, seat: &NodeInfo) -> bool {
+    let probe = |mut node: Client| async move { node.probe(wire::Empty {}).await };
+    call(dialer, &seat.addr, SIGN_OF_LIFE_WAIT, probe).await.is_ok_and(|it| match it.allegiance {
+        Some(Allegiance::Member(of)) => of.cluster != map.cluster().0,
+        _ => !it.holds_data,
+    })
 }
 
 /// Whether the machine at any of `addrs` refuses a connection to [`OTHER_PORT`].

@@ -316,7 +316,8 @@ impl Cluster {
             command.envs(faketime::environment(&self.clock_file(node)));
         }
         if self.secured {
-            command.arg("--certs").arg(self.certs()).env("FLOTILLA_LOG", "debug");
+            let own = Some(self.data_dir(node).with_extension("certs")).filter(|it| it.exists());
+            command.arg("--certs").arg(own.unwrap_or(self.certs())).env("FLOTILLA_LOG", "debug");
         }
         command
     }
