@@ -236,11 +236,19 @@ async fn decide<L: LocalNode>(
             (policy::decide(&map, survey, planner, rule_changes, changes, now, random), batch)
         })
         .await;
-        let Some((delta, next)) = decision.outcome else { return Ok(decision.verdicts) };
+        let known = made.len();
         let accepted =
             batch.changes.iter().zip(&decision.verdicts).filter(|it| has_ids && it.1.is_ok());
         made.extend(accepted.filter_map(|(change, _)| id_of(change)));
-        if commit(node, head, delta, &next, &made, &batch.rule_changes).await? {
+        let is_done = match decision.outcome {
+            Some((delta, next)) => {
+                commit(node, head, delta, &next, &made, &batch.rule_changes).await?
+            }
+            // A change that was needless now might not be when a late copy of it arrives.
+            None if made.len() > known => remember(node, head, &made).await?,
+            None => true,
+        };
+        if is_done {
             return Ok(decision.verdicts);
         }
         (head, map) = catch_up(node).await?;
@@ -259,7 +267,7 @@ fn id_of(change: &Kind) -> Option<u64> {
     Some(id).filter(|&id| id != 0)
 }
 
-/// Returns false, and does nothing, if this node's map has moved on since `delta` was made.
+/// Returns false, and does nothing, if the directory or this node's map has moved on since `delta` was made.
 async fn commit<L: LocalNode>(
     node: &Shared<L>,
     head: Head,
@@ -272,7 +280,9 @@ async fn commit<L: LocalNode>(
     if node.member().map.version() >= delta.version {
         return Ok(false);
     }
-    directory::commit(&node.local, head, &delta, next, made).await.map_err(unavailable)?;
+    if !was_current(directory::commit(&node.local, head, &delta, next, made).await)? {
+        return Ok(false);
+    }
     node.inbox.rule_changes.lock().clone_from(rule_changes);
     for seat in &delta.nodes {
         let state = seat.state.name();
@@ -282,6 +292,22 @@ async fn commit<L: LocalNode>(
         .await
         .map_err(after_the_change)?;
     Ok(true)
+}
+
+/// Returns false, and does nothing, if the directory has moved on from `head`.
+async fn remember<L: LocalNode>(
+    node: &Shared<L>,
+    head: Head,
+    made: &[u64],
+) -> Result<bool, Status> {
+    was_current(directory::remember(&node.local, head, made).await)
+}
+
+fn was_current(written: Result<(), Error>) -> Result<bool, Status> {
+    match written {
+        Err(Error::GuardFailed { .. }) => Ok(false),
+        written => written.map(|()| true).map_err(unavailable),
+    }
 }
 
 /// Once a change has been made, no error may pass for its refusal.

@@ -123,10 +123,24 @@ pub(crate) async fn commit(
     }
     let append = |chunk| Mutation::Append { log: HISTORY, record: Bytes::copy_from_slice(chunk) };
     mutations.extend(bytes.chunks(limits::VALUE_BYTES).map(append));
-    mutations.push(Mutation::Put {
-        key: HEAD,
-        value: Bytes::copy_from_slice(&map.version().to_le_bytes()),
-    });
+    write(local, head, map.version(), mutations, ids).await
+}
+
+/// Has `ids` take the place of those that are [`made`], unless the directory has moved on from `head`. The head is
+/// written again, so that no commit which has read the earlier ids can put them back.
+pub(crate) async fn remember(local: &impl LocalNode, head: Head, ids: &[u64]) -> Result<(), Error> {
+    write(local, head, head.version, Vec::new(), ids).await
+}
+
+async fn write(
+    local: &impl LocalNode,
+    head: Head,
+    version: u64,
+    mut mutations: Vec<Mutation>,
+    ids: &[u64],
+) -> Result<(), Error> {
+    mutations
+        .push(Mutation::Put { key: HEAD, value: Bytes::copy_from_slice(&version.to_le_bytes()) });
     if let Some(last) = ids.rchunks(MOST_MADE).next() {
         let value = last.iter().flat_map(|id| id.to_le_bytes()).collect();
         mutations.push(Mutation::Put { key: MADE, value });

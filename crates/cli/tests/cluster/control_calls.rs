@@ -87,3 +87,18 @@ async fn a_flood_of_status_calls_shares_a_few_surveys() {
     let connections = surveyed.callers().len();
     assert!(connections < CALLS / 5, "{CALLS} calls made {connections} connections to one node");
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_change_that_changed_nothing_does_not_undo_a_later_one() {
+    let cluster = Cluster::start().await;
+    let channel = crate::greedy::endpoint(&cluster, 0).connect().await.unwrap();
+    let resume = async || {
+        let action = v1::change_nodes_request::Action::Resume.into();
+        let request = v1::ChangeNodesRequest { action, nodes: vec![3], change_id: 7 };
+        AdminClient::new(channel.clone()).change_nodes(request).await.unwrap();
+    };
+    resume().await;
+    cluster.drain(2).await;
+    resume().await;
+    assert_eq!(cluster.status().await.nodes[2].state, "drained");
+}
