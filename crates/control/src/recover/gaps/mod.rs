@@ -9,6 +9,10 @@
 //! forgotten what it acknowledged has no vote: one that was emptied, salvaged short or restored in part, or that has
 //! deleted the replica.
 //!
+//! Restored disks may hold elections before anything shows them to be old. So a voter also counts if its log is of a
+//! later term, but ends within what the copy has committed. The copy then has every entry that this voter had
+//! acknowledged and that was committed.
+//!
 //! A copy that is not whole is the usual survivor of a lost majority. It needs naming only if a move has overtaken it,
 //! or if it is a standby that was known to be behind, or whose disk may have lost some of it.
 
@@ -225,7 +229,12 @@ impl Evidence<'_> {
         let remembers = |disk: &&Disk| disk.incarnations.contains(&voter.incarnation);
         let Some(disk) = self.disks.get(&voter.id.node).filter(remembers) else { return false };
         match disk.copies.get(&self.shard.0).filter(|copy| copy.serial >= voter.id.serial) {
-            Some(copy) => copy.serial == voter.id.serial && copy.last() <= best.last_usable(),
+            Some(copy) => {
+                let (_, end) = best.last_usable();
+                let is_covered =
+                    copy.epoch <= best.epoch && copy.last_index < best.committed.min(end);
+                copy.serial == voter.id.serial && (copy.last() <= best.last_usable() || is_covered)
+            }
             None => !self.is_removed(voter),
         }
     }

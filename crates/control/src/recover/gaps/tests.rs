@@ -252,6 +252,29 @@ fn a_copy_on_a_disk_that_has_forgotten_has_no_vote_and_can_still_be_proved_by_th
 }
 
 #[test]
+fn a_later_snapshot_is_whole_though_the_earlier_ones_have_held_an_election_since_the_restore() {
+    let model = Model::new(0, false);
+    let founders = model.maps[0].replicas(SHARD);
+    let later_life = flotilla_types::Epoch(1);
+    for (committed, epoch, gap) in [
+        (9, Default::default(), None),
+        (4, Default::default(), Some(Gap::Unproved)),
+        (9, later_life, Some(Gap::Unproved)),
+    ] {
+        let mut disks = model.disks.clone();
+        for copy in disks.values_mut().flat_map(|it| it.copies.values_mut()) {
+            *copy = match copy.node == founders[0] {
+                true => Remnant { last_index: 9, committed, ..copy.clone() },
+                false => Remnant { last_term: 2, last_index: 5, epoch, ..copy.clone() },
+            };
+        }
+        let (map, far_copies) = (&model.maps[0], &FarCopies::default());
+        let evidence = Evidence { map, shard: SHARD, disks: &disks, far_copies };
+        assert_eq!(evidence.gap(disks[&founders[0]].copies.get(&SHARD.0)), gap);
+    }
+}
+
+#[test]
 fn a_copy_whose_state_is_damaged_or_wrong_is_not_whole_however_long_its_log() {
     for (damaged, diverged) in [(true, false), (false, true)] {
         let mut model = Model::new(0, false);
