@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use flotilla_types::ShardId;
 use serde_json::Value;
 
 use crate::abandoned::await_nodes;
@@ -339,4 +340,43 @@ async fn a_set_that_release_approves_is_whole_though_disks_were_replaced_while_i
     restore_the_copies(&mut cluster).await;
     let is_whole = gaps(&cluster, "--snapshots").await.is_empty();
     assert!(is_whole || !is_approved, "the set was approved and then refused");
+}
+
+/// The shard shares no node with the directory, so nothing shows that the directory's disks are the older.
+async fn restore_snapshots_around_a_new_rule(flags: &str) {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.found(6, 1).await;
+    let map = map_of(&cluster, 0);
+    let nodes = |shard| Vec::from_iter(map.replicas(shard).iter().map(|id| id.0 as usize - 1));
+    let [near, apart] = [ShardId::DIRECTORY, ShardId(0)].map(nodes);
+    assert!(near.iter().all(|node| !apart.contains(node)), "{near:?} and {apart:?}");
+    for (side, has_rule) in [(near, false), (apart, true)] {
+        if has_rule {
+            cluster.run("max-age --prefix room 1day").await.text();
+            let is_known = |&node: &usize| !map_of(&cluster, node).max_ages().rules.is_empty();
+            eventually("every node has the rule", async || side.iter().all(is_known)).await;
+        }
+        cluster.kill(side.clone());
+        for node in side.clone() {
+            cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
+        }
+        side.into_iter().for_each(|node| cluster.restart(node));
+        cluster.await_whole().await;
+    }
+    restore_the_copies(&mut cluster).await;
+    let is_led = async || cluster.status().await.leaderless == 0;
+    eventually("every shard has a leader", is_led).await;
+    cluster.run(&format!("recover --accept-data-loss {flags}")).await.text();
+    for map in cluster.nodes().map(|node| map_of(&cluster, node)) {
+        assert!(map.max_ages().rules.is_empty());
+        assert_eq!(map.proposed_max_ages().map(<[_]>::len), Some(1));
+    }
+}
+
+#[tokio::test]
+async fn a_directory_whose_snapshots_lack_a_rule_is_recovered_though_it_has_a_majority() {
+    tokio::join!(
+        restore_snapshots_around_a_new_rule("--snapshots --timeout 30s"),
+        restore_snapshots_around_a_new_rule("--timeout 30s")
+    );
 }

@@ -64,6 +64,10 @@ pub struct Recovery {
     /// Once the run has taken one, a node that has not promised it counts as down.
     ballot: Option<Ballot>,
     has_confirmed_silence: bool,
+    /// That of the map on the directory's leader, if it has one.
+    directory_version: Option<u64>,
+    /// The directory may lack versions that other nodes have, so it is rescued even if it has a majority.
+    must_leap: bool,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
     pub rescues: Vec<Rescue>,
@@ -153,6 +157,8 @@ impl Recovery {
         ballot: Option<Ballot>,
     ) -> Result<Recovery, RecoverError> {
         let leaders = survey.leaders();
+        let directory_version =
+            leaders.get(&ShardId::DIRECTORY).map(|leader| survey.reports[leader].map_version);
         let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
         let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
         let left = present(&map).filter(|seat| !lost.contains(&seat.id));
@@ -171,6 +177,8 @@ impl Recovery {
             may_abandon_loans: false,
             has_gone_back: false,
             has_confirmed_silence: false,
+            directory_version,
+            must_leap: false,
             keeper: None,
             unsaved: Unsaved::new(),
             gaps: Gaps::default(),
@@ -213,7 +221,8 @@ impl Recovery {
         remains: &Remains,
         survey: &Survey,
     ) -> Result<(), RecoverError> {
-        if !remains.needs_rescue() {
+        let must_leap = self.must_leap && shard == ShardId::DIRECTORY;
+        if !must_leap && !remains.needs_rescue() {
             return Ok(());
         }
         check_none(self.absent_from(shard, remains, survey))?;
@@ -260,6 +269,29 @@ impl Recovery {
         let epoch = ballot.epoch;
         self.plan_again(self.map.clone(), Some(ballot)).await?;
         Ok(epoch.max(self.map.epoch()))
+    }
+
+    /// A directory that has gone back would give other contents to versions that some nodes hold already, and those
+    /// would not take them. Nor would a shard take its rules, which may seem older than the shard's own.
+    async fn plan_leap(&mut self, patience: Duration) -> Result<(), RecoverError> {
+        let rules_version = self.ballot.as_ref().map_or(0, |it| it.max_ages.version);
+        let (newest, is_planned) = (self.map.clone(), self.rescues_directory());
+        let known = newest.version().max(rules_version);
+        self.must_leap = self.has_gone_back;
+        if !self.must_leap && !is_planned && self.directory_version < Some(known) {
+            // A leader's own map may lag, until it decides on a change.
+            self.submit(Kind::Operator(Default::default()), patience).await?;
+            self.must_leap = self.map.version() < known;
+        }
+        if self.must_leap && !is_planned {
+            self.map = newest;
+            let survey;
+            (self.map, survey) = self.newest_map().await?;
+            let directory = vec![ShardId::DIRECTORY];
+            let (remains, _) = find_replicas(&self.dialer, &self.map, &survey, directory).await?;
+            self.judge(ShardId::DIRECTORY, &remains[&ShardId::DIRECTORY], &survey)?;
+        }
+        Ok(())
     }
 
     async fn plan_again(
@@ -336,6 +368,7 @@ impl Recovery {
     ) -> Result<Epoch, RecoverError> {
         self.confirm_silence().await?;
         let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
+        self.plan_leap(patience).await?;
         let naming = Naming { name: self.name(), rescued: self.renamed_shards() };
         let (directory, shards): (Vec<_>, Vec<_>) =
             self.rescues.iter().map(|it| it.shard).partition(|&it| it == ShardId::DIRECTORY);

@@ -31,6 +31,8 @@ fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Result<Recov
         unreadable: BTreeSet::new(),
         may_abandon_loans: false,
         has_gone_back: false,
+        directory_version: None,
+        must_leap: false,
         has_confirmed_silence: false,
         keeper: None,
         unsaved: Unsaved::new(),
