@@ -294,7 +294,7 @@ async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
     }
 }
 
-async fn invite<L>(node: &Shared<L>, seat: &NodeInfo) {
+pub(crate) async fn invite<L>(node: &Shared<L>, seat: &NodeInfo) {
     let is_removed = seat.state == NodeState::Removed;
     let invitation = wire::Invitation { addr: node.settings.advertise.clone(), is_removed };
     let invite = |mut peer: Client| async move { peer.invite(invitation).await };

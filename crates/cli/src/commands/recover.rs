@@ -54,6 +54,10 @@ pub(super) struct Consent {
     #[arg(long)]
     abandon_later_entries: bool,
 
+    /// Go on though a lost node's machine is on. Its data must be destroyed, so that it can never start again
+    #[arg(long)]
+    disks_are_gone: bool,
+
     /// Where to save writes that a surviving disk holds, but that cannot be applied
     #[arg(long, value_name = "DIR", default_value = ".")]
     save_to: PathBuf,
@@ -90,6 +94,11 @@ pub(super) async fn carry_out(mut recovery: Recovery, args: Consent) -> anyhow::
     let old_name = recovery.address().name;
     recovery.may_abandon_loans = args.abandon_later_entries;
     recovery.gaps.named = args.accept_loss_of.into_iter().map(ShardId).collect();
+    recovery.are_disks_gone = args.disks_are_gone;
+    match recovery.check_switched_off() {
+        Err(refusal) if args.dry_run => say!("the real run will be refused: {refusal}"),
+        verdict => verdict?,
+    }
     recovery.find_gaps().await?;
     warn_of_far_copies(&recovery);
     match recovery.gaps.check_named() {

@@ -39,6 +39,49 @@ async fn get_with_no_name(cluster: &Cluster, node: usize) -> String {
     run(&get).await.text().trim().into()
 }
 
+/// Sees that `nodes` serve a caller with the name that they hold, and none that has no name.
+async fn check_only_their_name_is_served(cluster: &Cluster, nodes: &[usize], value: &str) {
+    let addrs = Vec::from_iter(nodes.iter().map(|&node| cluster.addr(node))).join(",");
+    let name = cluster.name_of(nodes[0]).unwrap();
+    let named = run(&format!("get room key --timeout 90s --addr {name}@{addrs}")).await;
+    assert_eq!(named.text().trim(), value);
+    let lines = ["get room key", "put room key lost", "max-age --prefix room 1day"]
+        .map(|line| format!("{line} --timeout 2s --addr {addrs}"));
+    for outcome in futures::future::join_all(lines.iter().map(|line| run(line))).await {
+        assert!(outcome.status != Some(0) && outcome.stderr.contains("no majority"), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn nodes_given_up_by_mistake_serve_only_named_callers_until_the_survivor_is_emptied() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, 1).await;
+    cluster.run("put room key old").await.text();
+    cluster.kill([0, 1]);
+    // It leaves no mark, so they can only hear.
+    let recover = "recover --lost 1,2 --accept-data-loss --disks-are-gone";
+    eventually("it is recovered", async || cluster.run(recover).await.status == Some(0)).await;
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    cluster.set_name(None);
+    let running = cluster.client().await;
+    running.get("room", "key").await.unwrap();
+
+    cluster.restart(2);
+    let has_heard = |node| cluster.data_dir(node).join(flotilla_control::DOUBTS_FILE).exists();
+    eventually("both have heard", async || has_heard(0) && has_heard(1)).await;
+    let late = tokio::time::timeout(Duration::from_secs(2), running.put("room", "key", "lost"));
+    assert!(!matches!(late.await, Ok(Ok(_))));
+    drop(running);
+    cluster.kill(0..3);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    check_only_their_name_is_served(&cluster, &[0, 1], "old").await;
+
+    cluster.wipe(2);
+    cluster.restart(2);
+    assert_eq!(get_with_no_name(&cluster, 0).await, "old");
+}
+
 #[tokio::test]
 async fn init_and_status_print_the_address_and_no_node_takes_another_name() {
     let mut cluster = Cluster::stopped(3, "");
@@ -113,7 +156,7 @@ async fn lost_nodes_that_return_serve_no_client_of_the_new_name() {
     cluster.run("put room key new").await.text();
     cluster.kill([2]);
     [0, 1].into_iter().for_each(|node| cluster.restart(node));
-    assert_eq!(get_with_no_name(&cluster, 0).await, "old", "they do not even run");
+    check_only_their_name_is_served(&cluster, &[0, 1], "old").await;
     for line in ["get room key --timeout 3s", "put room key lost --timeout 3s"] {
         run_at(&cluster, &[0, 1], line).await.fails(1, UNKNOWN);
     }
@@ -133,7 +176,7 @@ async fn all_of_a_shards_nodes_that_were_lost_serve_no_client_of_the_new_name() 
     recover_naming(&cluster, &lost, &[0]).await;
     cluster.run("put room key new").await.text();
     lost.iter().for_each(|&node| cluster.restart(node));
-    assert_eq!(get_with_no_name(&cluster, lost[0]).await, "old", "they do not even run");
+    check_only_their_name_is_served(&cluster, &lost, "old").await;
     run_at(&cluster, &lost, "get room key --timeout 3s").await.fails(1, UNKNOWN);
     assert_eq!(cluster.run("get room key").await.text().trim(), "new");
 }
@@ -161,6 +204,11 @@ async fn nodes_that_the_survivor_never_knew_serve_no_client_of_the_new_name() {
     cluster.restart(0);
     await_stranger(&cluster, 0).await;
     assert_eq!(cluster.run("get room key").await.text().trim(), "new");
+    // The survivor is in reach when they start again.
+    cluster.kill(3..5);
+    cluster.shell("rm -f node-[34]/doubts").await;
+    (3..5).for_each(|node| cluster.restart(node));
+    check_only_their_name_is_served(&cluster, &[3, 4], "old").await;
 }
 
 /// Node 1 was down while nodes 2 and 3 were replaced, and is recovered while it reaches no other.

@@ -46,6 +46,11 @@ pub enum RecoverError {
     )]
     Unidentified(NodeId, String),
     #[error(
+        "the machines of nodes {0:?} are on, so those nodes could start again and take writes that would be lost. \
+         Switch the machines off. If the nodes' data is destroyed, or only a firewall answers, add --disks-are-gone"
+    )]
+    SwitchedOn(Vec<u32>),
+    #[error(
         "node {0} runs, but has yet to start its replicas, which may be needed. Its log says why"
     )]
     Starting(NodeId),

@@ -41,7 +41,7 @@ pub(crate) use self::discovery::find_replicas;
 use self::discovery::{best_informed, newest_map};
 pub use self::error::RecoverError;
 pub use self::gaps::{Gap, GapError, Gaps};
-use self::lost_nodes::{check_lost, check_silent};
+use self::lost_nodes::{Machine, check_lost, check_silent};
 pub(crate) use self::set_aside::{SetAsideParts, read_set_aside};
 use self::unapplied::Unsaved;
 pub use self::unapplied::{Keeper, Unapplied};
@@ -70,6 +70,10 @@ pub struct Recovery {
     must_leap: bool,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
+    /// Of those that the map had yet to remove.
+    machines: BTreeMap<NodeId, Machine>,
+    /// The operator's word that none of them can start again, even if its machine is on.
+    pub are_disks_gone: bool,
     pub rescues: Vec<Rescue>,
     /// For each rescue, the replicas whose later entries the survivor takes first, if they follow on.
     pub lenders: BTreeMap<ShardId, Vec<Remnant>>,
@@ -145,9 +149,13 @@ impl Recovery {
         lost: BTreeSet<NodeId>,
     ) -> Result<Recovery, RecoverError> {
         check_lost(&map, &survey, &lost)?;
-        check_silent(dialer, &map, &lost).await?;
+        let machines = check_silent(dialer, &map, &lost).await?;
         let alone_for = survey.oldest_far_copy(&map, &lost);
-        Ok(Recovery { alone_for, ..Recovery::look(dialer, (map, survey), lost, None).await? })
+        Ok(Recovery {
+            alone_for,
+            machines,
+            ..Recovery::look(dialer, (map, survey), lost, None).await?
+        })
     }
 
     async fn look(
@@ -170,6 +178,8 @@ impl Recovery {
             up: survey.reports.keys().copied().collect(),
             ballot,
             lost,
+            machines: BTreeMap::new(),
+            are_disks_gone: false,
             rescues: Vec::new(),
             lenders: BTreeMap::new(),
             excused: Vec::new(),
@@ -251,7 +261,8 @@ impl Recovery {
     /// taken once.
     pub async fn confirm_silence(&mut self) -> Result<(), RecoverError> {
         if !self.has_confirmed_silence {
-            check_silent(&self.dialer, &self.map, &self.lost).await?;
+            self.machines = check_silent(&self.dialer, &self.map, &self.lost).await?;
+            self.check_switched_off()?;
         }
         self.has_confirmed_silence = true;
         Ok(())
@@ -306,6 +317,8 @@ impl Recovery {
             may_abandon_loans: self.may_abandon_loans,
             has_gone_back: self.has_gone_back,
             alone_for: self.alone_for,
+            machines: std::mem::take(&mut self.machines),
+            are_disks_gone: self.are_disks_gone,
             gaps: std::mem::take(&mut self.gaps),
             keeper: self.keeper.take(),
             ..plan
@@ -368,6 +381,7 @@ impl Recovery {
     ) -> Result<Epoch, RecoverError> {
         self.confirm_silence().await?;
         let epoch = self.take_ballot().await?.plus(1).max(least_epoch);
+        self.mark_lost()?;
         self.plan_leap(patience).await?;
         let naming = Naming { name: self.name(), rescued: self.renamed_shards() };
         let (directory, shards): (Vec<_>, Vec<_>) =

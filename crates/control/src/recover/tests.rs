@@ -25,6 +25,8 @@ fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Result<Recov
         up: BTreeSet::new(),
         ballot: None,
         lost,
+        machines: BTreeMap::new(),
+        are_disks_gone: false,
         rescues: vec![],
         lenders: BTreeMap::new(),
         excused: vec![],

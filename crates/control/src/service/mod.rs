@@ -7,7 +7,7 @@ mod users;
 
 use flotilla_proto::metadata::{check_pin, name_in};
 use flotilla_proto::status_from_error;
-use flotilla_types::ShardId;
+use flotilla_types::{Error, HistoryName, ShardId};
 use tonic::{Request, Response, Status};
 
 use crate::attempts::not_begun;
@@ -16,6 +16,12 @@ use crate::{ABOUT_INIT, Control, Membership, names};
 type Reply<T> = Result<Response<T>, Status>;
 
 impl<L> Control<L> {
+    /// Refuses a caller with no name if this node may have been given up. The refusal is one that clients try again
+    /// after, since this may be the only such node.
+    pub fn check_doubts(&self, name: Option<HistoryName>) -> Result<(), Error> {
+        (name.is_some() || self.0.doubts.borrow().is_empty()).then_some(()).ok_or(Error::NoQuorum)
+    }
+
     /// Admits an operator's call under any name that this history has had.
     fn admit<T>(&self, request: &Request<T>) -> Result<Membership, Status> {
         let membership = self.admit_any_name(request)?;
@@ -27,7 +33,10 @@ impl<L> Control<L> {
     /// Admits an operator's change. It takes a name since which the directory has lost nothing.
     fn admit_change<T>(&self, request: &Request<T>) -> Result<Membership, Status> {
         let membership = self.admit_any_name(request).map_err(not_begun)?;
-        let check = |name| membership.map.lineage().check_shard(name, ShardId::DIRECTORY);
+        let check = |name| {
+            self.check_doubts(name)?;
+            membership.map.lineage().check_shard(name, ShardId::DIRECTORY)
+        };
         let checked = name_in(request.metadata().as_ref()).and_then(check);
         checked.map_err(|error| not_begun(status_from_error(error)))?;
         Ok(membership)

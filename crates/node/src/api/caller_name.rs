@@ -56,6 +56,20 @@ impl Front {
         self.with_membership(|it| it.map.lineage().check_known(Some(name))).unwrap_or(Ok(()))
     }
 
+    /// Refuses a caller with no name if a recovery may have given this node up.
+    pub fn check_doubts(&self, headers: &hyper::HeaderMap) -> Result<(), Error> {
+        self.control.check_doubts(metadata::name_in(headers)?)
+    }
+
+    /// Wakes [`Front::renamed`] whenever the node begins to refuse callers with no name.
+    pub async fn watch_doubts(&self) {
+        let mut doubts = self.control.doubts();
+        while doubts.wait_for(|it| !it.is_empty()).await.is_ok() {
+            self.renamed.notify_waiters();
+            _ = doubts.wait_for(|it| it.is_empty()).await;
+        }
+    }
+
     /// Wakes [`Front::renamed`] whenever a new name shuts the last one out of any shard.
     pub async fn watch_name(&self) {
         let mut membership = self.membership.clone();

@@ -54,6 +54,7 @@ impl Node {
             }
         }
         let stored = membership.wait_for(Option::is_some).await.ok()?.clone()?;
+        control.await_word_of_rivals().await;
         // The disk may be a copy from before the cluster grew, so it alone cannot say that nobody can refill it.
         if !data_dir::can_refill(&stored.map) {
             control.refresh_map().await;

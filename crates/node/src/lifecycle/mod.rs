@@ -289,7 +289,13 @@ impl Node {
         });
         tokio::spawn({
             let front = front.clone();
-            async move { tokio::join!(front.watch_name(), front.fetch_maps_for_forwarders()) }
+            async move {
+                tokio::join!(
+                    front.watch_name(),
+                    front.watch_doubts(),
+                    front.fetch_maps_for_forwarders()
+                )
+            }
         });
         if let Some(security) = &security {
             tokio::spawn(auth::keep_shares_current(security.clone(), self.admission.clone()));

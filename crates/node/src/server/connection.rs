@@ -38,6 +38,7 @@ use crate::server::rounds::{Http2, Rounds, Served};
 use crate::server::wire::Wire;
 
 pub const STREAM: &str = "/flotilla.v1.Store/Stream";
+const ROUTES: &str = "/flotilla.v1.Store/Routes";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
 const CHANGES: &str = "/flotilla.v1.Feed/Changes";
@@ -256,7 +257,12 @@ impl Connection {
         if !path.starts_with(ADMIN) && !self.has_carried_data.load(SeqCst) {
             self.has_carried_data.store(true, SeqCst);
         }
-        self.front.check_name(request.headers())
+        self.front.check_name(request.headers())?;
+        // An operator must be able to see which history a node is of.
+        if path.starts_with(ADMIN) || path == ROUTES {
+            return Ok(());
+        }
+        self.front.check_doubts(request.headers())
     }
 
     /// A secured node tells its name only to those whom it knows.

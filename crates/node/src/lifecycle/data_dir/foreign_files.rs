@@ -17,7 +17,7 @@ const ENGINE: &str = super::ENGINE;
 const SET_ASIDE: &str = flotilla_witness::set_aside::DIRECTORY;
 const STRAYS: &str = "strays";
 /// A node replaces or removes these, if it cannot read them.
-const SMALL_FILES: [&str; 8] = [
+const SMALL_FILES: [&str; 9] = [
     "identity",
     "identity.condemned",
     "membership",
@@ -25,6 +25,7 @@ const SMALL_FILES: [&str; 8] = [
     "seat",
     "recovery",
     flotilla_control::PROMISED_FILE,
+    flotilla_control::DOUBTS_FILE,
     stamp_places::FILE,
 ];
 
