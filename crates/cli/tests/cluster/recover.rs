@@ -250,7 +250,9 @@ async fn recover_does_not_give_up_a_node_whose_queue_of_connections_is_full() {
 async fn recover_does_not_give_up_running_nodes_that_answer_it_with_an_error() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.secure().await;
-    cluster.found(3, 1).await;
+    cluster.restart_all();
+    cluster.run("init --shards 1 --nodes 3").await.text();
+    cluster.await_whole().await;
     cluster.kill([1, 2]);
     let other = cluster.certs().with_file_name("other-certs");
     let host = cluster.addr(0).split(':').next().unwrap().to_owned();
