@@ -70,7 +70,7 @@ and an existing test failed: with one disk idle and another empty, the sound dir
 Gone are the files by which `recover` marked lost nodes on its own machine, the demand that lost machines be off and with it `--disks-are-gone`, each node's report of its epoch, the marker and the salvage of abandoned disks, the questions to dead seats, the check after a long pause, and the exit of a stranger.
 We expected to delete more than we added, and did not: about 970 lines of source went, and about 1,530 came, unit tests included. The guards that keep an emptied node from founding or joining the wrong cluster stay, since callers may have no name.
 
-Three things got worse, and all follow from taking no other name's word:
+[Some of the guards came back](../bugs/given-up-nodes-served-nameless-callers.md), for callers with no name. Three things got worse, and all follow from taking no other name's word:
 
 - Lost nodes that can reach a survivor used to exit. They now keep running, and serve callers that have the old name or none. A test that thawed two such nodes answered 21 of 80 nameless reads, where 0.3 answered none. With the new name it answers none.
   We considered having a node stop serving while a descendant says that it was declared lost. A mistaken recovery could then stop sound nodes, which is the bug that we set out to fix.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_client::{Client, Followed, Options};
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::feed_client::FeedClient;
 use flotilla_proto::v1::store_client::StoreClient;
@@ -48,7 +49,9 @@ async fn check_only_their_name_is_served(cluster: &Cluster, nodes: &[usize], val
     let lines = ["get room key", "put room key lost", "max-age --prefix room 1day"]
         .map(|line| format!("{line} --timeout 2s --addr {addrs}"));
     for outcome in futures::future::join_all(lines.iter().map(|line| run(line))).await {
-        assert!(outcome.status != Some(0) && outcome.stderr.contains("no majority"), "{outcome:?}");
+        // The client goes on to any survivor that runs.
+        let is_refused = ["no majority", RENAMED].iter().any(|it| outcome.stderr.contains(it));
+        assert!(outcome.status != Some(0) && is_refused, "{outcome:?}");
     }
 }
 
@@ -80,6 +83,22 @@ async fn nodes_given_up_by_mistake_serve_only_named_callers_until_the_survivor_i
     cluster.wipe(2);
     cluster.restart(2);
     assert_eq!(get_with_no_name(&cluster, 0).await, "old");
+}
+
+/// Their machines were only cut off, so `recover` found them silent and left no mark.
+#[tokio::test]
+#[known_issue("lost-nodes-return", fails_with = "they took a write")]
+async fn lost_nodes_that_reach_no_survivor_take_no_write_from_a_caller_with_no_name() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, 1).await;
+    cluster.await_proved().await;
+    cluster.kill([0, 1]);
+    recover_without(&cluster, &[0, 1]).await;
+    cluster.shell(&format!("rm /dev/shm/flotilla-lost-{}-*", map_of(&cluster, 0).cluster())).await;
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    let put = run(&format!("put room key lost --timeout 90s --addr {}", cluster.addr(0))).await;
+    assert_ne!(put.status, Some(0), "they took a write");
 }
 
 #[tokio::test]
