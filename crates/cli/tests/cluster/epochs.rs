@@ -185,6 +185,7 @@ async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor(
     eventually("the survivor takes a write", put).await;
 
     cluster.kill([2]);
+    crate::recover::erase_marks(&cluster).await;
     [0, 1].into_iter().for_each(|node| cluster.restart(node));
     // They cannot know, and nor can a client that has no name.
     cluster.set_name(None);

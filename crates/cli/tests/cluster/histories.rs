@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use crate::abandoned::{await_nodes, await_stranger};
 use crate::greedy::endpoint;
 use crate::harness::{Cluster, Outcome, eventually, run};
-use crate::recover::{map_of, recover_naming, recover_without};
+use crate::recover::{erase_marks, map_of, recover_naming, recover_without};
 
 const RENAMED: &str = "takes only the cluster's new address";
 const UNKNOWN: &str = "has never had the name";
@@ -85,7 +85,6 @@ async fn nodes_given_up_by_mistake_serve_only_named_callers_until_the_survivor_i
     assert_eq!(get_with_no_name(&cluster, 0).await, "old");
 }
 
-/// Their machines were only cut off, so `recover` found them silent and left no mark.
 #[tokio::test]
 #[known_issue("lost-nodes-return", fails_with = "they took a write")]
 async fn lost_nodes_that_reach_no_survivor_take_no_write_from_a_caller_with_no_name() {
@@ -94,7 +93,7 @@ async fn lost_nodes_that_reach_no_survivor_take_no_write_from_a_caller_with_no_n
     cluster.await_proved().await;
     cluster.kill([0, 1]);
     recover_without(&cluster, &[0, 1]).await;
-    cluster.shell(&format!("rm /dev/shm/flotilla-lost-{}-*", map_of(&cluster, 0).cluster())).await;
+    erase_marks(&cluster).await;
     cluster.kill([2]);
     [0, 1].into_iter().for_each(|node| cluster.restart(node));
     let put = run(&format!("put room key lost --timeout 90s --addr {}", cluster.addr(0))).await;

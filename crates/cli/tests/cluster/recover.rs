@@ -15,6 +15,11 @@ pub fn map_of(cluster: &Cluster, node: usize) -> ClusterMap {
     stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
 }
 
+/// As if the lost nodes were on other machines, which were only cut off when `recover` ran.
+pub async fn erase_marks(cluster: &Cluster) {
+    cluster.shell(&format!("rm /dev/shm/flotilla-lost-{}-*", map_of(cluster, 0).cluster())).await;
+}
+
 /// Waits until the `lost` nodes are missed and the others are up, and then recovers in one run.
 pub async fn recover_without(cluster: &Cluster, lost: &[usize]) -> Outcome {
     recover_naming(cluster, lost, &[]).await
