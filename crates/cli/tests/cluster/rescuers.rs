@@ -99,8 +99,8 @@ async fn nodes_whose_old_group_has_resumed_are_removed_only_once_their_shard_has
     let map = map_of(&cluster, 0);
     let old = map.replicas(SHARD).to_vec();
     cluster.kill(cluster.nodes());
-    for node in &old {
-        cluster.shell(&format!("cp -a node-{0} copy-{0}", index(*node))).await;
+    for node in cluster.nodes() {
+        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
     }
     cluster.restart_all();
     cluster.await_whole().await;
@@ -117,7 +117,14 @@ async fn nodes_whose_old_group_has_resumed_are_removed_only_once_their_shard_has
 
     cluster.cut_power(running);
     old[..2].iter().for_each(|&node| cluster.empty_tmpfs(index(node)));
-    new.iter().for_each(|&node| cluster.wipe(index(node)));
+    // Every disk has heard of the old nodes' later boots, and would convict them. So the rest keep only their maps.
+    for node in cluster.nodes().filter(|&it| old.iter().all(|&n| index(n) != it)) {
+        let script = match new.iter().any(|&it| index(it) == node) {
+            true => format!("rm -r node-{node} copy-{node}"),
+            false => format!("cp node-{node}/membership copy-{node}"),
+        };
+        cluster.shell(&script).await;
+    }
     cluster.shell("for it in copy-*; do rm -rf node-${it#*-}; mv $it node-${it#*-}; done").await;
     cluster.configure(CRAWLING);
     cluster.restart_all();
