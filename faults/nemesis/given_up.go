@@ -12,7 +12,7 @@ import (
 )
 
 // lostNodesReturn has `recover` give up on all nodes but the victim, which then start again and serve on their own.
-// They must answer nobody who has the new name, and the victim nobody who has the old one.
+// They must answer nobody who has the new name or none, and the victim nobody who has the old one or none.
 // The clients pause until the recovery, so that the victim holds all that they were told.
 func lostNodesReturn(t *turn) {
 	lost, harm := t.others(), doubtful(t.Cluster.Members...)
@@ -22,7 +22,12 @@ func lostNodesReturn(t *turn) {
 	uninformed, err := client.Connect(history.NewRecorder(0), cluster.Addrs(lost))
 	t.must(err)
 	defer uninformed.Close()
-	uninformed.SetName(t.Cluster.Name())
+	before, err := t.status(t.victim.Addr)
+	t.must(err)
+	uninformed.SetName(before.GetName())
+	nameless, err := client.Connect(history.NewRecorder(0), cluster.Addrs(lost))
+	t.must(err)
+	defer nameless.Close()
 	ids := fmt.Sprint(t.Load.NodeID(lost[0].Addr), ",", t.Load.NodeID(lost[1].Addr))
 
 	t.note(harm, "suspending the clients")
@@ -46,6 +51,14 @@ func lostNodesReturn(t *turn) {
 	t.await("the lost nodes to serve on their own", func() string {
 		return uninformed.WhyNoAnswer(lost[0].Addr, "room", time.Second)
 	})
+	for _, node := range lost {
+		t.await("the client with no name to connect again", func() string {
+			if why := nameless.WhyNoAnswer(node.Addr, "room", time.Second); strings.Contains(why, "connection") {
+				return why
+			}
+			return ""
+		})
+	}
 	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
 		room, node := fmt.Sprint("room-", t.dice.Int()), oneOf(t, lost...)
 		if why := t.Load.WhyNoAnswer(node.Addr, room, time.Second); !strings.Contains(why, "never had the name") {
@@ -53,6 +66,12 @@ func lostNodesReturn(t *turn) {
 		}
 		if why := uninformed.WhyNoAnswer(t.victim.Addr, room, time.Second); !strings.Contains(why, "new address") {
 			t.Load.Lapse(fmt.Sprintf("%v was recovered, and told a client of the old name: %q", t.victim, why))
+		}
+		if why := nameless.WhyNoAnswer(node.Addr, room, time.Second); !strings.Contains(why, "no majority") {
+			t.Load.Lapse(fmt.Sprintf("%v was lost, and told a client with no name: %q", node, why))
+		}
+		if why := nameless.WhyNoAnswer(t.victim.Addr, room, time.Second); !strings.Contains(why, "new address") {
+			t.Load.Lapse(fmt.Sprintf("%v was recovered, and told a client with no name: %q", t.victim, why))
 		}
 	}
 

@@ -24,7 +24,7 @@ The scripts run all nodes on one machine, so the first test passes by the mark. 
 | Refuse with `RENAMED` | It is final for such a caller. One old disk in a sound cluster would fail calls that other nodes could serve |
 | At every start, refuse until all nodes have answered | It closes the case of a restart behind a cut. But two nodes of three could then never serve the default address after a plain restart of all, which breaks the promise of a majority |
 
-**Tests.** In `histories.rs`: `nodes_given_up_by_mistake_serve_only_named_callers_until_the_survivor_is_emptied`, and the three tests of lost or unknown nodes. Those used a nameless read to show that the nodes ran. They now read by the old name, and require that a nameless caller is refused.
+**Tests.** In `histories.rs`: `nodes_given_up_by_mistake_serve_only_named_callers_until_the_survivor_is_emptied`, and the three tests of lost or unknown nodes. Those used a nameless read to show that the nodes ran. They now read by the old name, and require that a nameless caller is refused. The fault `lost-nodes-return` failed on the fix for the same reason: the client that it meant to give the old name had none. It now has both clients.
 
 **Cost.** After a mistaken recovery, the real cluster refuses callers with no name until the recovered node has been emptied or decommissioned. In format 6 that is every caller. A node that starts while some nodes are silent and no neighbour runs waits 2 s for them, where it waited 0.5 s. While a node is dead, each of the directory's nodes asks one dead node every 2 s. `recover` fails beside a machine that is on.
 
