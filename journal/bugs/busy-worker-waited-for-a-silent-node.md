@@ -8,6 +8,8 @@
 
 The feed's own timeout still counts only the time that its consumer waits, as does its word that a shard lacks a leader.
 
+**What is left.** In one run the same worker waited 36 s when its node was cut from one leader, against 9 s for a frozen one. The member then has to end and join elsewhere, and each step of that takes a batch.
+
 **Test.** `a_node_is_given_up_if_it_was_silent_while_the_consumer_worked_but_not_if_the_consumer_was_frozen`. The searches and the 3 s have no test of their own.
 
 **Cost.** A task for each shard whose leader is being sought.

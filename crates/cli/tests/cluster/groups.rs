@@ -192,6 +192,34 @@ async fn a_worker_that_falls_silent_loses_its_batch_and_cannot_acknowledge_it_bu
 }
 
 #[tokio::test]
+async fn a_groups_leases_cause_no_endless_sweeps_of_their_shard_but_a_users_ttl_is_still_announced()
+{
+    let cluster = new_cluster(1, 1).await;
+    let (client, mut workers) = (cluster.client().await, Workers::new());
+    client.put("chat/a", "topic", "Boats").await.unwrap();
+    workers.add(&client);
+    await_shares(&client, &[1]).await;
+    let (mut feed, mut mirror) = (client.changes(FeedOptions::default()), Mirror::default());
+    let is_quiet = async {
+        let mut since = std::time::Instant::now();
+        // Longer than a round of the leader's probes, each of which may begin a sweep.
+        while since.elapsed() < Duration::from_secs(3) {
+            for change in feed.next().await.unwrap().changes {
+                mirror.apply(change);
+                since = std::time::Instant::now();
+            }
+        }
+    };
+    timeout(PATIENCE, is_quiet).await.expect("it sweeps for ever");
+    cluster.run("put chat/b typing yes --ttl 1s").await.text();
+    client.put("chat/c", "topic", "Later").await.unwrap();
+    feed.apply_until(&mut mirror, |it| {
+        it.partitions.len() == 2 && it.partitions.keys().any(|it| it.1 == "chat/c")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_batch_that_is_not_acknowledged_comes_again() {
     let cluster = new_cluster(1, 1).await;
     let client = cluster.client().await;

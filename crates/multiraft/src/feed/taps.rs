@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_shard::{Change, ChangeKind, ChangeLists, Shard, View};
 use flotilla_types::feed::{GroupView, covers};
-use flotilla_types::{Copier, Error, ShardId};
+use flotilla_types::{Copier, Error, ShardId, ShardTime};
 use smallvec::SmallVec;
 
 use super::{Ask, Notice};
@@ -23,11 +23,13 @@ pub struct Taps {
     copier: Copier,
 }
 
-#[derive(Default)]
 struct Tap {
     streams: SmallVec<[StreamId; 2]>,
     /// No entry after this index has been a trim. After one, the next page sets it again.
     trimmed_by: Option<u64>,
+    /// By then, every key with a TTL that a feed can have has expired. The shard's own figure also counts the leases
+    /// of groups, which would have its keys swept for ever.
+    ttls_end: ShardTime,
 }
 
 #[derive(Default)]
@@ -57,7 +59,7 @@ impl Taps {
 
     pub fn close(&mut self, stream: StreamId) {
         if self.feeds.remove(&stream).is_some() {
-            self.shards.retain(|_, Tap { streams, trimmed_by }| {
+            self.shards.retain(|_, Tap { streams, trimmed_by, .. }| {
                 streams.retain(|it| *it != stream);
                 !streams.is_empty() || trimmed_by.is_some()
             });
@@ -80,13 +82,19 @@ impl Taps {
                 self.shards.get(&shard).and_then(|it| it.trimmed_by).unwrap_or(applied);
             page.position.skip_unchanged(state.standing(), trimmed_by, applied);
             let walk = state.walk(*page, lists, view)?;
-            let tap = self.shards.entry(shard).or_default();
+            let tap = self.shards.entry(shard).or_insert_with(|| Tap {
+                streams: SmallVec::new(),
+                trimmed_by: None,
+                ttls_end: state.standing().ttls_end(),
+            });
             tap.streams.extend((!tap.streams.contains(&stream)).then_some(stream));
             tap.trimmed_by = Some(trimmed_by);
-            Ok(Box::new(walk))
+            Ok(Box::new(walk.with_ttls_ending(tap.ttls_end)))
         });
+        let ttls_end = self.shards.get(&shard).map_or(ShardTime::NEVER, |it| it.ttls_end);
+        let standing = state.standing().with_ttls_ending(ttls_end);
         let notice = match walk.transpose() {
-            Ok(walk) => Notice::Confirmed { serial, standing: state.standing(), applied, walk },
+            Ok(walk) => Notice::Confirmed { serial, standing, applied, walk },
             Err(error) => Notice::Failed { serial, error },
         };
         feed.notices.push((shard, notice));
@@ -107,6 +115,12 @@ impl Taps {
             return;
         }
         tap.trimmed_by.take_if(|_| matches!(change.kind, ChangeKind::Trimmed { .. }));
+        if let ChangeKind::Put { expiry, .. } = change.kind
+            && expiry != ShardTime::NEVER
+            && covers(&[], change.partition)
+        {
+            tap.ttls_end = tap.ttls_end.max(expiry);
+        }
         let mut copy = None;
         for stream in &tap.streams {
             let feed = self.feeds.get_mut(stream).expect("a tap's feed is open");

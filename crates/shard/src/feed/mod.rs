@@ -44,6 +44,7 @@ pub struct Walk {
     slot: Slot,
     header: Header,
     expiry: Expiry,
+    standing: Standing,
     view: Arc<dyn View>,
     recent: Option<Recent>,
     request: PageRequest,
@@ -66,6 +67,8 @@ pub struct Standing {
     /// By then, every key that has had a TTL has expired.
     ttls_end: ShardTime,
     has_ages: bool,
+    /// Their keys are renewed with no change to show for it.
+    has_streams: bool,
 }
 
 impl Shard {
@@ -112,6 +115,7 @@ impl Shard {
             slot: self.slot,
             header: self.header.clone(),
             expiry: self.expiry(),
+            standing: self.standing(),
             view: self.overlay(&[everything], view),
             recent: may_skip.then(|| self.recent(lists, view)).flatten(),
             request,
@@ -138,7 +142,17 @@ impl Standing {
             ttls_end: header.lifetimes.as_ref().map_or(ShardTime(0), |it| it.ttls_end()),
             has_ages: header.has_own_ages()
                 || expiry.max_ages.as_ref().is_some_and(|it| it.has_any()),
+            has_streams: header.has_streams(),
         }
+    }
+
+    pub fn ttls_end(self) -> ShardTime {
+        self.ttls_end
+    }
+
+    /// For one who knows that each key that a feed can have was put to expire by `end`, or never.
+    pub fn with_ttls_ending(self, end: ShardTime) -> Standing {
+        if self.has_streams { self } else { Standing { ttls_end: self.ttls_end.min(end), ..self } }
     }
 
     fn may_have_lost_keys(self, since: ShardTime) -> bool {
@@ -147,6 +161,11 @@ impl Standing {
 }
 
 impl Walk {
+    /// As [`Standing::with_ttls_ending`].
+    pub fn with_ttls_ending(self, end: ShardTime) -> Walk {
+        Walk { standing: self.standing.with_ttls_ending(end), ..self }
+    }
+
     /// May wait for the disk.
     ///
     /// A group finishes a walk that was cut short before it takes the next one past the marks. So its position never

@@ -8,9 +8,9 @@ use std::ops::Range;
 use flotilla_types::feed::{Change, Kind, covers};
 use flotilla_types::{PackedChanges, ShardTime, TokenRange};
 
+use super::Walk;
 use super::changed::Changed;
 use super::position::{Place, Point};
-use super::{Standing, Walk};
 use crate::garbage::Sieve;
 use crate::keys::{self, Key, Parts, Space};
 use crate::values::{self, LogState};
@@ -71,8 +71,7 @@ impl<'a> Walker<'a> {
     }
 
     pub fn walk(&mut self, search: Search, from: &Place, to: Option<&Place>) -> Stop {
-        let Walk { slot, header, expiry, recent, request, .. } = self.walk;
-        let standing = Standing::of(header, expiry);
+        let Walk { slot, header, standing, recent, request, .. } = self.walk;
         let changed = match (search, recent) {
             (Search::Changes { since, .. }, _) if since >= standing.counter => {
                 Some(Changed::default())
