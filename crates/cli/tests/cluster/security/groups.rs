@@ -166,3 +166,34 @@ async fn the_metrics_name_a_group_only_to_those_who_may_read_it() {
     eventually("the node has read them", async || named(&scraper).await == [true, true]).await;
     assert_eq!([named(&worker).await, named(&monitor).await], [[true, false], [false, false]]);
 }
+
+#[tokio::test]
+async fn a_listing_of_groups_is_charged_to_its_caller_as_it_grows() {
+    let secured = Secured::with_config("memory = '128 MiB'").await;
+    let (admin, long) = (secured.cluster.client().await, bytes::Bytes::from(vec![b'x'; 1024]));
+    let definition = v1::GroupDefinition {
+        prefix: long.clone(),
+        log: Some(long),
+        slices: 8,
+        ..Default::default()
+    };
+    let definition = bytes::Bytes::from(prost::Message::encode_to_vec(&definition));
+    // Their reply would fit in a connection's buffers, but not beside the list that it is made from.
+    for hundred in 0..30 {
+        join_all((0..100).map(async |group| {
+            let name = format!("many/{hundred}-{group}");
+            let partition = format!("flotilla/group/{name}");
+            admin.put(partition, "roster/definition", definition.clone()).await.unwrap();
+            admin.put("flotilla/group/", name, "").await.unwrap();
+        }))
+        .await;
+    }
+    let list = async |dialer: Dialer| {
+        let mut node = GroupsClient::new(secured.channel(&dialer, 0));
+        let reply = node.list_groups(patiently(v1::ListGroupsRequest::default())).await;
+        reply.map(|it| it.into_inner().groups.len()).map_err(|it| error_from_status(&it))
+    };
+    assert_eq!(list(secured.cluster.dialer()).await, Err(Some(Error::Overloaded(Limit::Buffers))));
+    let few = secured.add_user("few --role read --prefix flotilla/group/many/7-").await;
+    assert_eq!(list(few).await, Ok(100));
+}
