@@ -17,6 +17,16 @@
 | And refused by the call, undecoded | 1,865,000 | 41,000 |
 | The same writes on `Stream` | 2,111,000 | 0 |
 
+**Still open: too many writes are late.** That third row was the best of its runs. Three more had 6%, 10% and 11% late of those not refused, against an aim of 5%, and `Stream` had none on the same crowded machine. Nearly all of the late calls time out whole. The front end's thread seems to fall behind in bursts while the loops' waits stay short, so the wait limit lapses. None of these helped, and none was kept:
+
+| Tried | Late, in four runs |
+|---|---|
+| Not refusing `WriteMany` by its headers for want of room | 11% to 17% |
+| No respite for a connection that sends it | 7% to 40% |
+| Giving the wait limit the time until the front end collects a write's reply | 8% to 14% |
+
+Next to try is the way of `Stream`: hand plain writes to the loops undecoded, as a row.
+
 **Tests.** `many_writes::writes_that_wait_for_a_leader_stay_within_the_nodes_memory`, and `many_writes_are_refused_undecoded_once_those_ahead_of_them_would_make_them_late`.
 
 **Cost.** A call can go up to 1,000 writes beyond the wait limit. A write that finds no room for its search is refused at the limit `buffers`.

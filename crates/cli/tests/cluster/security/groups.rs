@@ -171,12 +171,7 @@ async fn the_metrics_name_a_group_only_to_those_who_may_read_it() {
 async fn a_listing_of_groups_is_charged_to_its_caller_as_it_grows() {
     let secured = Secured::with_config("memory = '128 MiB'").await;
     let (admin, long) = (secured.cluster.client().await, bytes::Bytes::from(vec![b'x'; 1024]));
-    let definition = v1::GroupDefinition {
-        prefix: long.clone(),
-        log: Some(long),
-        slices: 8,
-        ..Default::default()
-    };
+    let definition = v1::GroupDefinition { prefix: long.clone(), log: Some(long), slices: 8 };
     let definition = bytes::Bytes::from(prost::Message::encode_to_vec(&definition));
     // Their reply would fit in a connection's buffers, but not beside the list that it is made from.
     for hundred in 0..30 {
