@@ -33,6 +33,7 @@ enum Error {
     NeedsKey(String),
     NotEncrypted(String),
     OtherKey(String),
+    OtherKeys(String),
 }
 
 /// No folder here has a key, since a cipher would turn away every changed byte before a decoder saw it.
@@ -51,6 +52,10 @@ mod key {
 
     impl Key {
         pub fn seal(&self, _: &[u8]) -> Result<Vec<u8>, super::Error> {
+            match *self {}
+        }
+
+        pub fn is_all_of(&self, _: &[u8]) -> bool {
             match *self {}
         }
 
