@@ -1,5 +1,7 @@
 //! With `disk_never_restored`, a rebooted node vouches for itself, wherever an operator's vouch would be taken.
 
+use std::collections::BTreeSet;
+
 use flotilla_proto::v1::NodeStatus;
 
 use crate::harness::{Cluster, eventually};
@@ -176,15 +178,20 @@ async fn damage_the_last_write(cluster: &mut Cluster, damage: fn(&mut [u8]), on_
     cluster.client().await.put("lobby", "topic", later.clone()).await.unwrap();
     cluster.cut_power([1, 0]);
     cluster.shell(on_stamp).await;
+    let segments = std::fs::read_dir(cluster.data_dir(1).join("wal")).unwrap();
     let mut copies = 0;
-    for segment in std::fs::read_dir(cluster.data_dir(1).join("wal")).unwrap() {
-        let path = segment.unwrap().path();
+    for path in BTreeSet::from_iter(segments.map(|it| it.unwrap().path())) {
         let mut bytes = std::fs::read(&path).unwrap();
+        // The node may have logged a little more before it was killed. That goes too, with its parity.
         if let Some(at) = bytes.windows(later.len()).position(|it| it == later.as_bytes()) {
+            bytes[(at + later.len()).next_multiple_of(4096)..].fill(0);
+            bytes[4096..3 * 4096].fill(0);
             damage(&mut bytes[at / 4096 * 4096..]);
-            std::fs::write(&path, bytes).unwrap();
             copies += 1;
+        } else if copies > 0 {
+            bytes.iter_mut().skip(4096).for_each(|it| *it = 0);
         }
+        std::fs::write(&path, bytes).unwrap();
     }
     assert_eq!(copies, 1);
 }

@@ -50,7 +50,10 @@ impl Threads {
 
     fn start_another(&self) -> io::Result<Arc<Thread>> {
         let sockets = mio::Poll::new()?;
-        let runtime: &Runtime = Box::leak(Box::new(runtime::start(self.pause.clone())?));
+        // A runtime that cannot start its thread is dropped, and Tokio panics if a task does that.
+        let pause = self.pause.clone();
+        let started = std::thread::Builder::new().spawn(|| runtime::start(pause))?.join();
+        let runtime: &Runtime = Box::leak(Box::new(started.expect("a panic ends the process")?));
         Thread::on(runtime.handle().clone(), sockets, &self.front)
     }
 
