@@ -38,10 +38,10 @@ impl Entrance {
         Ok(Entrance { arrivals, lobby, rush: Arc::default(), connections })
     }
 
-    pub async fn next(&mut self) -> (Visitor, Newcomer) {
-        // Where the next could push the last out, that one has a first look. Elsewhere a busy thread
-        // would let in only one in each of its rounds.
-        if !self.rush.is_calm(self.connections.most_newcomers()) {
+    /// While the node `is_late` for the connections that it has, only one goes in for each round of this thread.
+    pub async fn next(&mut self, is_late: bool) -> (Visitor, Newcomer) {
+        // Where the next could push the last out, that one has a first look too.
+        if is_late || !self.rush.is_calm(self.connections.most_newcomers()) {
             yield_now().await;
         }
         let mut was_in_use = Instant::now();
@@ -132,7 +132,7 @@ mod tests {
         let link = dial(address, &MAGIC[..]).await;
         let mut under_way = Vec::new();
         loop {
-            let (visitor, newcomer) = entrance.next().await;
+            let (visitor, newcomer) = entrance.next(false).await;
             if visitor.from == link.local_addr().unwrap() {
                 break;
             }
@@ -142,10 +142,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_node_that_is_late_serves_its_connections_between_one_newcomer_and_the_next() {
+        let (mut entrance, _, _crowd) = besieged().await;
+        entrance.next(false).await;
+        let goes_in_at_once = |is_late| entrance.next(is_late).now_or_never().is_some();
+        assert_eq!([false, true].map(goes_in_at_once), [true, false]);
+    }
+
+    #[tokio::test]
     async fn dials_that_were_given_up_are_never_let_in() {
         let (mut entrance, address, crowd) = besieged().await;
         drop(crowd);
         let living = dial(address, b"PRI * HTTP/2.0").await;
-        assert_eq!(entrance.next().await.0.from, living.local_addr().unwrap());
+        assert_eq!(entrance.next(false).await.0.from, living.local_addr().unwrap());
     }
 }

@@ -118,7 +118,7 @@ impl Listener {
         let mut entrance = Entrance::new(door, listener.connections.clone())
             .expect("a node that starts has a file to spare");
         while let Some((visitor, newcomer)) =
-            listener.closing.run_until_cancelled(entrance.next()).await
+            listener.closing.run_until_cancelled(entrance.next(threads.is_any_late())).await
         {
             let (thread, from) = (threads.choose(), visitor.from);
             let handshake = match visitor.wants_link {

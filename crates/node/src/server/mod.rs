@@ -5,6 +5,7 @@ pub mod client;
 pub mod connection;
 mod entrance;
 pub mod grpc_rules;
+mod lap;
 pub mod limits;
 pub mod listener;
 mod lobby;

@@ -12,9 +12,9 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
+use std::sync::atomic::{AtomicBool, Ordering::AcqRel, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flotilla_types::prefetch::Reach;
 use mio::{Events, Token};
@@ -29,6 +29,7 @@ use tokio::task::coop::unconstrained;
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use super::client::Client;
+use super::lap::Lap;
 use super::replies::Replies;
 use super::wire::{Desk, Readiness, Received, Wire};
 use crate::api::Front;
@@ -50,7 +51,10 @@ pub struct Served {
 }
 
 /// Gives connections to a thread. No more wait in it than the node has room for.
-pub struct Rounds(UnboundedSender<(Box<Served>, Ended)>);
+pub struct Rounds {
+    arrivals: UnboundedSender<(Box<Served>, Ended)>,
+    is_late: Arc<AtomicBool>,
+}
 
 impl Rounds {
     pub fn start(front: Arc<Front>, thread: &Handle, sockets: mio::Poll) -> io::Result<Rounds> {
@@ -63,20 +67,27 @@ impl Rounds {
             last_serial: 0,
             woken: Arc::default(),
             due: VecDeque::new(),
+            lap: Lap::default(),
             replies: Replies::default(),
             visits: Vec::new(),
             desk: Desk::new(CONNECTIONS_AT_ONCE),
             round: Round::new(front),
         };
+        let is_late = owner.lap.is_late.clone();
         // Tokio's budget is meant for one connection. Each bounds its own work, and so does a round.
         thread.spawn(unconstrained(std::future::poll_fn(move |context| owner.poll(context))));
-        Ok(Rounds(sender))
+        Ok(Rounds { arrivals: sender, is_late })
+    }
+
+    /// Whether its connections have waited long for their turns.
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
     }
 
     /// Returns when the connection has ended. Dropping the future ends it.
     pub async fn serve(&self, connection: Box<Served>) -> io::Result<()> {
         let (ended, outcome) = oneshot::channel();
-        _ = self.0.send((connection, ended));
+        _ = self.arrivals.send((connection, ended));
         outcome.await.map_err(io::Error::other)?
     }
 }
@@ -97,6 +108,7 @@ struct Owner {
     woken: Arc<Woken>,
     /// The places of the connections to poll. Some may have ended, or had their turn with their replies.
     due: VecDeque<usize>,
+    lap: Lap,
     replies: Replies,
     /// To the connections that are being served, each once.
     visits: Vec<Visit>,
@@ -174,6 +186,7 @@ impl Owner {
             self.replies.clear();
         }
 
+        let were_due = self.due.len();
         while self.visits.len() < CONNECTIONS_AT_ONCE
             && let Some(place) = self.due.pop_front()
         {
@@ -181,6 +194,7 @@ impl Owner {
                 self.plan_visit(place, 0..0);
             }
         }
+        self.lap.on_round(were_due - self.due.len(), self.due.len(), Instant::now);
         self.serve();
 
         if !(has_looked_for_replies && self.replies.is_empty() && self.due.is_empty()) {

@@ -57,6 +57,10 @@ impl Threads {
         Thread::on(runtime.handle().clone(), sockets, &self.front)
     }
 
+    pub fn is_any_late(&self) -> bool {
+        self.started.iter().any(|thread| thread.rounds.is_late())
+    }
+
     /// One of those with the fewest connections.
     pub fn choose(&mut self) -> Arc<Thread> {
         let connections = |thread: &Arc<Thread>| Arc::strong_count(thread) - 1;
