@@ -40,7 +40,10 @@ Each figure is one run of 36 s, with 3,600 clients and three nodes on one core o
 - *A longer wait for each further dial.* It would slow the return from a cut that a proxy hides.
 
 **Tests.** `dials_that_were_given_up_are_never_let_in` and `a_peers_link_goes_in_before_a_crowd_that_came_first` are in `server/entrance.rs`. The second replaces the marked test, which asked the `Rush` to let in a link that it cannot recognise.
-`a_link_needs_no_turn_behind_a_crowd_unless_its_address_is_a_strangers` covers the allowance, and `a_node_that_is_late_serves_its_connections_between_one_newcomer_and_the_next` the laps. Each client has a test that a node which has been down for a while is dialled seldom.
+`a_link_needs_no_turn_behind_a_crowd_unless_its_address_is_a_strangers` covers the allowance, and `a_node_that_is_late_serves_its_connections_between_one_newcomer_and_the_next` the laps. `the_hello_of_a_client_that_has_hung_up_is_not_answered` covers TLS. Each client has a test that a node which has been down for a while is dialled seldom.
+
+**What is left.** No call failed from 24 s after a restart of all, with 3,000 Rust clients or with 4,545 of the benchmark's lean ones. But calls failed or waited for about 16 s, where 5 s and the handshakes' CPU come to 10.
+Those nodes shared one core, and serving the clients that were already in took most of it. That is part of `crowd-connects-slowly`. No crowd of Go, Python, Node or JVM clients was tried.
 
 **Cost.** After an outage of 2 s or more, a waiting call finds its node up to 0.4 s later. Handshakes that lead nowhere can take a third sixteenth of a core. The lobby can hold a quarter of the open files, and the kernel keeps up to 8,192 more sockets' unread bytes.
 A connection to the `--listen` port that closes its sending side before it is let in gets no answer.

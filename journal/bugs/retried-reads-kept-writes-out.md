@@ -12,6 +12,16 @@ That holds for streams, unary calls, relayed calls and `ReadMany`. Reads that go
 
 The front end says how many of a message's calls are reads when it admits them. Where a message is split among workers that is a guess, and each ledger corrects it.
 
+| On eight cores of a busy machine, at 1.5 times the capacity | Release 0.4 | With the fix, in three runs |
+|---|---|---|
+| Writes a second on the worst node, in its worst 5 s | 21 | 6,673, 6,760 and 10,114 |
+| Writes that callers heard of in each of the last 10 s | 0 to 32 | 20,800 to 29,200 |
+
+The capacity was about 43,000. The two halves of the fix were not measured apart.
+
+**What is left.** One of the generator's five clients still heard nothing from some shard for 12 to 15 s, while the generator lagged by over 5 s. With all nodes on one core it hardly lagged, and the silence was 10 s.
+That was not traced. The likely cause is that one client's line for writes shrinks to a call for each tick while the others' keep the room. Its calls have by then spent half of their timeout, so the node judges them more strictly than the others'.
+
 **Not chosen,** by reasoning and not by trial.
 
 - *One count, with reads refused at the writes' pace.* A slow disk would then refuse reads that can be answered at once.

@@ -379,6 +379,31 @@ mod tests {
         assert!(refusal.contains("too many"), "{refusal}, after {:?}", began.elapsed());
     }
 
+    #[tokio::test]
+    async fn the_hello_of_a_client_that_has_hung_up_is_not_answered() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+
+        let dir = tempfile::tempdir().unwrap();
+        let ca = File::read(&maze(dir.path())[0]).unwrap();
+        let (config, mut hello) = (client_config(&ca, None).unwrap(), Vec::new());
+        let client = rustls::ClientConnection::new(config.into(), NODE_NAME.try_into().unwrap());
+        client.unwrap().write_tls(&mut hello).unwrap();
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        near.write_all(&hello).await.unwrap();
+        near.shutdown().await.unwrap();
+        let far = listener.accept().await.unwrap().0;
+        while !far.ready(Interest::READABLE).await.unwrap().is_read_closed() {
+            tokio::task::yield_now().await;
+        }
+        let node = crate::Security::open(dir.path()).unwrap();
+        node.accept(far, crate::Port::Main).await.unwrap_err();
+        let mut answer = Vec::new();
+        _ = near.read_to_end(&mut answer).await;
+        assert_eq!(answer.len(), 0);
+    }
+
     #[test]
     fn a_dialer_offers_the_cheapest_key_exchange_first() {
         assert_eq!(provider().kx_groups[0].name(), rustls::NamedGroup::X25519);
