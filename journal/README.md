@@ -186,6 +186,9 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Limits that lose nothing](decisions/limits-that-lose-nothing.md) | Five known issues are limits, and their tests require the bounds | |
 | [Retiring format 5](decisions/retiring-format-5.md) | It is read, and no longer spoken | Its gates `8d480792` |
 | [Speaking three formats](decisions/speaking-three-formats.md) | Format 6 is still spoken, since release 0.4 runs in it until it is finalized | Reading it as format 7 |
+| [Fences travel](decisions/fences-travel.md) | Nodes pass on the fences of moved disks with their frames | A new incarnation for a moved disk, or fences in snapshots |
+| [Gaps are kept](decisions/gaps-are-kept.md) | A shard keeps every gap of a loss, and sends a refused reader to the start | A bound, or merged gaps |
+| [Leaders judge forwarded calls](decisions/leaders-judge-forwarded-calls.md) | The forwarder names the credential, and the leader judges it | Keeping every forwarder current |
 | [Routing by kind](decisions/routing-by-kind.md) | One table says what each message needs on disk | Six functions that each decided `8d480792` |
 | [One search for a leader](decisions/one-search-for-a-leader.md) | The Rust client's calls, feed and backups share it | One for each `8d480792` |
 | [The Node client](decisions/node-client.md) | It binds the Rust client | |

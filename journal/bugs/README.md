@@ -8,6 +8,84 @@
 - [Giving up damage brought deleted keys back](giving-up-damage-brought-keys-back.md)
 - [Giving up damage lost more than it listed](giving-up-damage-lost-more-than-it-listed.md)
 - [The edit of a lost record could never be erased](edit-of-a-lost-record-stayed.md)
+- [A denied listing was not audited](a-denied-listing-was-not-audited.md)
+- [A forwarded user escaped its ceiling](a-forwarded-user-escaped-its-ceiling.md)
+- [A group's keys killed every node](a-groups-keys-killed-every-node.md)
+- [A hung disk kept revoked users in](a-hung-disk-kept-revoked-users-in.md)
+- [A removed node let a revoked user in](a-removed-node-let-a-revoked-user-in.md)
+- [A stranger could delay a stop](a-stranger-could-delay-a-stop.md)
+- [A thread that could not start crashed the node](a-thread-that-could-not-start-crashed-the-node.md)
+- [A worker deleted another team's group](a-worker-deleted-another-teams-group.md)
+- [An export of users was stale, or empty, in silence](an-export-of-users-was-stale-or-empty.md)
+- [An import moved an admin in silence](an-import-moved-an-admin-in-silence.md)
+- [A batch's time ran before its worker had it](batch-time-ran-before-the-worker-had-it.md)
+- [A busy worker noticed a silent node only after a minute](busy-worker-waited-for-a-silent-node.md)
+- [Calls that had been cancelled were still sent](cancelled-calls-were-sent.md)
+- [Changes of rules and of groups passed every limit](changes-of-rules-and-groups-passed-every-limit.md)
+- [Resets, give-ups and vouches were called failed after they had taken effect](changes-were-called-failed.md)
+- [`changes` glued a record to half a line](command-glued-a-record-to-half-a-line.md)
+- [The console said that all shards served while none did](console-was-green-during-a-restore.md)
+- [Copies from just after `init` gave a version out twice](copies-from-the-founding-repeated-versions.md)
+- [A node that was cut from a shard's other replicas never served plain stubs](cut-off-node-served-no-stub.md)
+- [Dead dials kept a cluster down for as long as its clients called](dead-dials-kept-a-cluster-down.md)
+- [A node that was marked dead decided which region is home](dead-nodes-decided-which-region-is-home.md)
+- [A worker that failed every batch kept its share](failing-worker-kept-its-share.md)
+- [A far node gave up the last copies of its shards](far-node-gave-up-the-last-copy.md)
+- [A follow from 2^53 - 1 gave nothing](follow-from-the-largest-safe-number.md)
+- [Forwarding spent a ceiling twice](forwarding-spent-a-ceiling-twice.md)
+- [After a node died, a large group refused its own members](full-group-refused-its-own-members.md)
+- [Nodes that were given up served callers with no name](given-up-nodes-served-nameless-callers.md)
+- [After a recovery, a group that began from now got all of history](group-from-now-got-all-history.md)
+- [A group's lag vanished or was invented, and one group hid the others](group-lags-vanished-or-were-invented.md)
+- [Guards that a call could not honour were ignored](guards-were-ignored.md)
+- [A half-restored stream appended a producer's retry twice](half-restored-stream-took-a-retry.md)
+- [A host name with several addresses counted as one node](host-name-counted-as-one-node.md)
+- [One huge string in Node sent other calls' writes to the partition with no name](huge-string-emptied-other-calls.md)
+- [Seven faults of `import`](import-lost-or-doubled-data-in-silence.md)
+- [The inbox example lost messages, and could be stopped by one](inbox-example-lost-messages-and-stopped.md)
+- [An increment lacked records that had come back with the disks](increment-lacked-revived-records.md)
+- [An increment searched the new records of every log that had ever been edited](increment-read-each-edited-log-twice.md)
+- [Two interrupted runs locked a backup job out](interrupted-backups-were-locked-out.md)
+- [Iterators gave another room's data if the caller reused a buffer](iterators-read-their-arguments-late.md)
+- [A late copy of a change that changed nothing undid a later change](late-copy-of-a-needless-change.md)
+- [A later member counted the original of a moved disk](later-member-counted-the-original.md)
+- [A group's leases made every feed sweep their shard for ever](leases-made-feeds-sweep-for-ever.md)
+- [The writes that a false vouch had lost could go without a word](lost-writes-went-unannounced.md)
+- [`WriteMany` passed `memory` and the wait limit](many-writes-passed-memory-and-the-wait-limit.md)
+- [A member could renew its lease for ever and deliver nothing](member-renewed-for-ever.md)
+- [`/metrics` named every group](metrics-named-every-group.md)
+- [One tenant's drops stopped a shard's time](one-tenants-drops-stopped-a-shards-time.md)
+- [A partition's restore gave the backup's TTL to a client's write](partition-restore-cut-a-renewal-short.md)
+- [Peeked bytes kept a small window shut](peeked-bytes-shut-a-small-window.md)
+- [`promote` took an old, unconfirmed or damaged copy without naming its shard](promote-took-a-doubtful-copy-unnamed.md)
+- [`promote` understated its loss after a suspension, or on a deposed leader's word](promote-understated-its-loss.md)
+- [Readers that had seen lost writes were not told](readers-were-not-told-of-lost-writes.md)
+- [A rebase dropped a write that the survivor had acknowledged](rebase-dropped-an-acknowledged-write.md)
+- [`recover` passed over a standby that fell silent](recover-passed-over-a-silent-standby.md)
+- [`recover` gave up running nodes that answered it with an error](recover-took-an-error-for-silence.md)
+- [The regions changed places while every shard was behind](regions-changed-places-while-behind.md)
+- [A restart forgot the leap of a vouch, and the replicas then differed](restart-forgot-a-leap.md)
+- [A later slice or a rerun put back a rule that had been removed](restore-put-a-removed-rule-back.md)
+- [Restored records expired, and their group was not told](restored-records-went-without-missed.md)
+- [Retried reads kept writes out](retried-reads-kept-writes-out.md)
+- [A node that went back to release 0.3 said that an upgrade was finalized](returning-node-faked-a-finalized-upgrade.md)
+- [A slow worker never got a reply that took a second to arrive](slow-reply-was-thrown-away-for-ever.md)
+- [A slow worker got acknowledged records again](slow-worker-got-acknowledged-records-again.md)
+- [A snapshot of a disk that had been found old had a vote](snapshot-of-an-old-disk-had-a-vote.md)
+- [After a set of snapshots, records expired under a rule that no map showed](snapshots-left-a-hidden-rule.md)
+- [A whole set of snapshots was refused if the far nodes started late](snapshots-refused-after-an-election.md)
+- [`status` took an unknown lag for none](status-took-an-unknown-lag-for-none.md)
+- [A node that stopped reset its connections, and a proxy then had writes repeated](stop-reset-finished-replies.md)
+- [Subscriptions in the bindings leaked, and calls could starve or deadlock their program](subscriptions-leaked-and-starved.md)
+- [A tenant could push out an admin's drops, and a stream that failed was `ok`](the-audit-log-lost-an-admins-drops.md)
+- [The gateway kept every token's connections, and filled the audit log](the-gateway-kept-every-tokens-connections.md)
+- [The JVM and Node rounded times up](times-were-rounded-up.md)
+- [One trim crashed every replica of its shard, at every start](trim-into-an-owed-leap-crashed-every-replica.md)
+- [A vouch made no skip beside a node that had stayed up](vouch-made-no-skip.md)
+- [Go's watches that shared a set never caught up](watches-of-one-set-never-caught-up.md)
+- [`write_many` raised and went on writing, turned its own writes away, or took many timeouts](write-many-raised-and-went-on.md)
+- [`recover` saved none of the writes that followed a bad batch](writes-past-a-bad-batch-were-not-saved.md)
+- [A good set of snapshots of a young cluster was refused](young-snapshots-had-a-blank-stamp.md)
 - [A busy watch silenced a follow on the same forwarded stream](a-busy-watch-silenced-a-follow.md)
 - [A change of rules took effect twice, or was called refused, or never got through](a-change-of-rules-ran-twice.md)
 - [A move left two of three voters in one rack](a-move-demoted-the-wrong-rack.md)
