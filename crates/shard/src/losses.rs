@@ -12,7 +12,7 @@
 //! |---|---|
 //! | Records | Only the records in it, since none is ever overwritten. Their replacements are erased |
 //! | Items | All the keys of each partition that may have had one in it |
-//! | Marks, or their copies among the items | Each partition that may have had one in it, whole |
+//! | Marks, or the copies of logs' marks among the items | Each partition that may have had one in it, whole |
 //! | Request ids | The shard's memory of its ids, which it refuses from then on |
 //!
 //! Names are known only from the keys that can still be read.
@@ -172,6 +172,12 @@ impl Losses {
     pub fn places(&self) -> BTreeSet<&str> {
         self.holes.iter().map(Hole::place).collect()
     }
+
+    /// The same, in the engine's keys.
+    pub fn keys(&self) -> impl Iterator<Item = Range<Bytes>> {
+        let copy = Bytes::copy_from_slice;
+        self.holes.iter().map(move |it| copy(&it.keys.start)..copy(&it.keys.end))
+    }
 }
 
 impl ShardLosses {
@@ -197,7 +203,7 @@ impl ShardLosses {
             (SlotRange { slot, tokens: TokenRange { first, last } }, Vec::new());
         let mut orphans = BTreeMap::new();
         for seen_in in OF_PARTITIONS {
-            let (range, mut last_seen) = (within.keys(seen_in), Key::new());
+            let (range, mut last_seen) = (within.keys(seen_in), None);
             holes.extend(snapshot.inspect(&range.start..&range.end, |key, value| {
                 let Parts { partition, kind, name } = Parts::of(key)?;
                 if space == Space::Records {
@@ -206,7 +212,10 @@ impl ShardLosses {
                 let has_log = space == Space::Records && matches!(kind, Kind::Pack | Kind::Log);
                 let log = has_log.then(|| Space::Records.twin(&partition.log(name)));
                 let group = log.unwrap_or_else(|| partition.prefix(space));
-                if std::mem::replace(&mut last_seen, group.clone()) == group
+                // Dropping all the keys makes up for a lost copy of a drop of keys, such as an earlier attempt leaves.
+                let guards_logs = seen_in == Space::Marks && kind != Kind::KeysDropped;
+                let seen = (group.clone(), guards_logs);
+                if last_seen.replace(seen.clone()) == Some(seen)
                     || !reaches(hole, &partition.keys(space))
                 {
                     return Ok(());
@@ -227,8 +236,7 @@ impl ShardLosses {
                     }
                     Space::Items => {
                         loss.keys = true;
-                        loss.everything |=
-                            seen_in == Space::Marks && reaches(hole, &copies_of_marks);
+                        loss.everything |= guards_logs && reaches(hole, &copies_of_marks);
                     }
                     _ => loss.everything = true,
                 }

@@ -209,8 +209,7 @@ async fn a_partition_that_only_a_recent_write_can_name_is_listed() {
 }
 
 /// Returns the rooms that are listed, and the code, once the node has begun to drop them and its caller has left.
-async fn begin_to_give_up(cluster: &Cluster, values: &[[Bytes; 2]]) -> (Vec<String>, String) {
-    flip_at(find(cluster, &values[7][0]));
+async fn begin_to_give_up(cluster: &Cluster) -> (Vec<String>, String) {
     cluster.run("append lobby log hello").await.text();
     cluster.run("purge --wait --timeout 3s").await;
     let (named, code) = list(cluster).await;
@@ -230,7 +229,8 @@ async fn begin_to_give_up(cluster: &Cluster, values: &[[Bytes; 2]]) -> (Vec<Stri
 async fn giving_up_goes_on_when_its_caller_leaves() {
     let (cluster, _) = with_failing_disks(1, CONFIG).await;
     let values = fill(&cluster).await;
-    let (named, _) = begin_to_give_up(&cluster, &values).await;
+    flip_at(find(&cluster, &values[7][0]));
+    let (named, _) = begin_to_give_up(&cluster).await;
     assert!(cluster.run("purge --list-damage").await.text().contains("knows of no damage"));
     cluster.run("purge --wait --timeout 60s").await.text();
     assert_only_named_are_lost(&cluster, &values, &named).await;
@@ -240,7 +240,8 @@ async fn giving_up_goes_on_when_its_caller_leaves() {
 async fn after_a_crash_while_giving_up_the_same_code_finishes_the_work() {
     let (mut cluster, _) = with_failing_disks(1, CONFIG).await;
     let values = fill(&cluster).await;
-    let (named, code) = begin_to_give_up(&cluster, &values).await;
+    flip_at(find(&cluster, &values[7][0]));
+    let (named, code) = begin_to_give_up(&cluster).await;
     cluster.kill([0]);
     // On crowded cores the node may have finished first.
     let is_cut_short = cluster.data_dir(0).join("giving-up").exists();
@@ -255,6 +256,26 @@ async fn after_a_crash_while_giving_up_the_same_code_finishes_the_work() {
     }
     assert!(!cluster.data_dir(0).join("giving-up").exists());
     assert_only_named_are_lost(&cluster, &values, &named).await;
+}
+
+/// A restart forgets a sector that cannot be read, and nothing here reads it again before the command does.
+#[tokio::test]
+async fn after_a_crash_the_same_code_finds_an_unreadable_sector_again_by_itself() {
+    let (mut cluster, faults) = with_failing_disks(1, CONFIG).await;
+    let values = fill(&cluster).await;
+    spoil(&cluster, &faults, &values[7][0]);
+    let (named, code) = begin_to_give_up(&cluster).await;
+    cluster.kill([0]);
+    // On crowded cores the node may have finished first.
+    let is_cut_short = cluster.data_dir(0).join("giving-up").exists();
+    cluster.restart(0);
+    cluster.await_whole().await;
+    if is_cut_short {
+        let again =
+            cluster.run(&format!("purge --give-up-damage {code} --wait --timeout 60s")).await;
+        assert!(again.status == Some(0) && again.stderr.contains("has been given up"), "{again:?}");
+        assert_only_named_are_lost(&cluster, &values, &named).await;
+    }
 }
 
 #[tokio::test]

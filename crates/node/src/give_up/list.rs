@@ -1,15 +1,18 @@
 //! The list of what giving up the damage loses, and the code that stands for it.
 //!
 //! ```text
-//! giving-up   a `GiveUpDamageReply` with the whole list that the operator has accepted, checksummed
+//! giving-up   count, (the first key of a hole, the key after it) * count, and then a `GiveUpDamageReply` with the
+//!             whole list that the operator has accepted, checksummed
 //! ```
 //!
 //! That file lasts from before the first drop until the damage is gone. What has been dropped can no longer be named,
-//! so every list includes the file's. The same code then finishes a run that a crash has cut short.
+//! so every list includes the file's. A restart forgets where the damage is, so the file has that too. The same code
+//! then finishes a run that a crash has cut short.
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +20,7 @@ use flotilla_disk::{Disk, read_checked, write_atomic};
 use flotilla_proto::v1::{DamageLoss, GiveUpDamageReply, damage_loss::Kind};
 use flotilla_shard::{Losses, ShardLosses};
 use flotilla_types::ShardId;
+use flotilla_types::codec::{Decoder, Encode, Malformed};
 use prost::Message;
 
 const FILE: &str = "giving-up";
@@ -27,6 +31,7 @@ const MOST_PLACES: usize = 1000;
 #[derive(Clone, Default)]
 pub struct List {
     pub places: BTreeSet<String>,
+    pub holes: Vec<Range<Bytes>>,
     lines: BTreeSet<Line>,
 }
 
@@ -64,19 +69,22 @@ impl From<&Line> for DamageLoss {
 impl List {
     /// That of a run which has begun to drop data, and has not ended. It is empty if there is none.
     pub fn accepted(disk: &dyn Disk) -> io::Result<List> {
-        let stored = GiveUpDamageReply::decode(&read_checked(disk, FILE)?.unwrap_or_default()[..])?;
+        let Some(bytes) = read_checked(disk, FILE)? else { return Ok(List::default()) };
+        let input = &mut Decoder(&bytes);
+        let holes = decode_holes(input).map_err(io::Error::other)?;
+        let stored = GiveUpDamageReply::decode(input.0)?;
         let lines = stored.losses.into_iter().map(Line::from).collect();
-        Ok(List { places: stored.places.into_iter().collect(), lines })
+        Ok(List { places: stored.places.into_iter().collect(), holes, lines })
     }
 
     pub fn accept(&self, disk: &dyn Disk) -> io::Result<()> {
         let places = self.places.iter().cloned().collect();
         let losses = self.lines.iter().map(DamageLoss::from).collect();
-        write_atomic(
-            disk,
-            FILE,
-            &GiveUpDamageReply { places, losses, ..Default::default() }.encode_to_vec(),
-        )
+        let mut out = Vec::new();
+        out.varint(self.holes.len() as u64);
+        self.holes.iter().flat_map(|it| [&it.start, &it.end]).for_each(|key| out.blob(key));
+        GiveUpDamageReply { places, losses, ..Default::default() }.encode(&mut out)?;
+        write_atomic(disk, FILE, &out)
     }
 
     pub fn forget_accepted(disk: &dyn Disk) -> io::Result<()> {
@@ -88,6 +96,7 @@ impl List {
 
     pub fn with(mut self, losses: &Losses, shards: &[(ShardId, Arc<ShardLosses>)]) -> List {
         self.places.extend(losses.places().into_iter().map(String::from));
+        self.holes = losses.keys().collect();
         let of_users = shards.iter().filter(|it| it.0 != ShardId::DIRECTORY);
         self.lines.extend(of_users.flat_map(|(shard, it)| lines_of(*shard, it)).map(Line::from));
         self
@@ -119,6 +128,12 @@ impl List {
             given_up: false,
         }
     }
+}
+
+fn decode_holes(input: &mut Decoder) -> Result<Vec<Range<Bytes>>, Malformed> {
+    let count = input.varint()?;
+    let mut key = || input.blob().map(Bytes::copy_from_slice);
+    (0..count).map(|_| Ok(key()?..key()?)).collect()
 }
 
 fn lines_of(shard: ShardId, losses: &ShardLosses) -> impl Iterator<Item = DamageLoss> {

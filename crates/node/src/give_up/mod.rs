@@ -3,9 +3,11 @@
 
 mod list;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_control::DIRECTORY_PARTITION;
 use flotilla_disk::Disk;
 use flotilla_multiraft::ShardReport;
@@ -38,12 +40,12 @@ struct Found {
 
 impl GiveUp {
     pub async fn run(self, request: GiveUpDamageRequest) -> Result<GiveUpDamageReply, Status> {
-        let found = self.with_all_names(self.find().await?, false).await?;
+        let accepted = self.on_disk(List::accepted).await?;
+        let found = self.with_all_names(self.find(accepted.holes.clone()).await?, false).await?;
         if found.losses.places().is_empty() {
             self.on_disk(List::forget_accepted).await?;
             return Ok(List::default().page(0));
         }
-        let accepted = self.on_disk(List::accepted).await?;
         let list = accepted.clone().with(&found.losses, &found.shards);
         if request.code.is_empty() {
             return Ok(list.page(request.skip));
@@ -94,8 +96,8 @@ impl GiveUp {
         })
     }
 
-    async fn find(&self) -> Result<Found, Status> {
-        let mut losses = self.in_engine(|engine| engine.find_losses()).await?;
+    async fn find(&self, suspects: Vec<Range<Bytes>>) -> Result<Found, Status> {
+        let mut losses = self.in_engine(move |engine| engine.find_losses(&suspects)).await?;
         let mut shards = Vec::new();
         for mut own in std::mem::take(&mut losses.shards) {
             let shard = sole_replica(&self.replicas, &own)?;
@@ -117,7 +119,7 @@ impl GiveUp {
         let mut each = steps.iter().zip(&found.shards);
         match each.all(|((_, step), (_, own))| step.made_at() == Some(own.found_at)) {
             true => Ok(found),
-            false => self.find().await,
+            false => self.find(found.losses.keys().collect()).await,
         }
     }
 

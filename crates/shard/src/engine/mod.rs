@@ -63,7 +63,8 @@ pub trait Engine: Send + Sync {
     }
 
     /// What it would cost to give up all that is known to be damaged, and still is. Waits for the disk.
-    fn find_losses(&self) -> Result<Losses, EngineError> {
+    /// A restart forgets what is known, so it also looks among `suspects`, which are earlier [`Losses::keys`].
+    fn find_losses(&self, _suspects: &[Range<Bytes>]) -> Result<Losses, EngineError> {
         Ok(Losses::default())
     }
 

@@ -145,7 +145,7 @@ fn give_up_each_block((sound, writes): (Store, Vec<Write>)) {
             let mut named = Vec::new();
             while store.digest().is_err() {
                 assert!(named.len() < 3, "{case}: it stays damaged");
-                let mut losses = store.replica.engine.find_losses().unwrap();
+                let mut losses = store.replica.engine.find_losses(&[]).unwrap();
                 store.replica.engine.close_off(&losses);
                 if is_flaky {
                     store.disk.mend_sectors();
@@ -220,7 +220,7 @@ fn the_replacement_of_a_record_that_is_given_up_leaves_the_files_and_every_other
     store.disk.flip_bit(&path, at);
     store.digest().unwrap_err();
 
-    let losses = store.replica.engine.find_losses().unwrap();
+    let losses = store.replica.engine.find_losses(&[]).unwrap();
     assert!(store.replica.shard.take_losses(&losses.shards[0]));
     store.replica.checkpoint();
     store.replica.engine.give_up(losses);
@@ -231,4 +231,43 @@ fn the_replacement_of_a_record_that_is_given_up_leaves_the_files_and_every_other
         panic!("the log cannot be read")
     };
     assert!(page.records.iter().map(|it| &it.value).eq(["edited"]), "{page:?}");
+}
+
+/// The mark that drops a partition's keys has a copy among them, and so within the range of their hole.
+#[test]
+fn a_restart_after_the_keys_were_dropped_finds_the_same_losses_and_spares_the_logs() {
+    let mut store = Store::open(SimDisk::new(0), 32);
+    let replica = &mut store.replica;
+    replica.write(Mutation::Put { key: "old".into(), value: REMOVED.into() });
+    replica.write(Mutation::Append { log: LOG, record: "stays".into() });
+    replica.checkpoint();
+    const LOST: &[u8] = b"the value whose block goes bad";
+    replica.write(Mutation::DropKeys { prefix: "old".into() });
+    replica.write(Mutation::Put { key: "new".into(), value: LOST.into() });
+    replica.checkpoint();
+    let (path, at) = store.find(LOST).unwrap();
+    store.disk.flip_bit(&path, at);
+    store.digest().unwrap_err();
+
+    let first = store.replica.engine.find_losses(&[]).unwrap();
+    assert!(store.replica.shard.take_losses(&first.shards[0]));
+    store.replica.checkpoint();
+    let mut store = store.copy(32);
+    let again = store.replica.engine.find_losses(&Vec::from_iter(first.keys())).unwrap();
+    for losses in [&first, &again] {
+        assert_eq!(losses.shards[0].partitions[&ROOM], Loss { keys: true, ..Loss::default() });
+    }
+
+    assert!(store.replica.shard.take_losses(&again.shards[0]));
+    store.replica.checkpoint();
+    drop(first);
+    store.replica.engine.give_up(again);
+    store.run_jobs();
+    store.purge();
+    assert_eq!(store.find(REMOVED), None);
+    let read = |query| finish(store.replica.shard.read(query, &store.replica.view)).unwrap();
+    let keys = read(Query::Scan { partition: ROOM, start: "".into(), end: None, limit: 0 });
+    assert!(matches!(&keys, Answer::Scan(page) if page.items.is_empty()), "{keys:?}");
+    let log = read(Query::Read { partition: ROOM, log: LOG, range: LogRange::From(0), limit: 0 });
+    assert!(matches!(&log, Answer::Log(page) if page.records.len() == 1), "{log:?}");
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_disk::{Disk, IoClass, IoScheduler, STEP_BYTES};
 use flotilla_engine::{Batch, Error, Options, Part, Snapshot, Store};
 
@@ -174,9 +175,11 @@ impl Engine for RunsEngine {
         self.store.take_mended().into_iter().map(locate).collect()
     }
 
-    fn find_losses(&self) -> Result<Losses, EngineError> {
+    fn find_losses(&self, suspects: &[Range<Bytes>]) -> Result<Losses, EngineError> {
         let view = RunsView(self.store.snapshot());
-        Losses::find(&view.0, &view, self.store.damage().into_iter().filter_map(|it| it.keys))
+        let known = self.store.damage().into_iter().filter_map(|it| it.keys);
+        let suspects = suspects.iter().map(|it| it.start[..].into()..it.end[..].into());
+        Losses::find(&view.0, &view, known.chain(suspects))
     }
 
     fn close_off(&self, losses: &Losses) {
