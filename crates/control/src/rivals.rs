@@ -8,6 +8,9 @@
 //! - A node of its own history says that it has met one.
 //! - `recover` has left a [mark](crate::lost_mark) on this machine. Any other node may then be a rival.
 //!
+//! Copies of the disks that were moved elsewhere still invite the old addresses of their dead and removed seats. They
+//! have given up nobody, so they are no rivals unless this node's own map or seeds lead to them.
+//!
 //! Each doubt is tied to an address. It ends when the node there answers as one of this history that has met no rival,
 //! when that node is removed, or when this one takes a new name. Silence ends none, and neither does a restart.
 //!
@@ -136,6 +139,12 @@ fn change<L>(node: &Shared<L>, change: impl FnOnce(&mut Doubts)) {
 
 /// For every answer to a question about the map.
 pub(crate) fn hear<L>(node: &Shared<L>, addr: &str, answer: &wire::MapUpdate) {
+    let is_known = || {
+        node.member().map.node_at(addr).is_some() || node.settings.join.iter().any(|it| it == addr)
+    };
+    if answer.is_moved_copy && !is_known() {
+        return;
+    }
     // In this order, a name that is taken meanwhile is in one or the other.
     let (ours, mut is_kin) = (node.seat.names(), false);
     change(node, |doubts| is_kin = doubts.hear(&node.member().map, &ours, addr, answer));

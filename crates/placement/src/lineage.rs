@@ -73,6 +73,12 @@ impl Lineage {
         name.is_none_or(|name| self.names.contains(&name))
     }
 
+    /// Whether this history had `name` before its last move.
+    pub fn has_moved_since(&self, name: Option<HistoryName>) -> bool {
+        let earlier = &self.names[..self.moved_at];
+        name.map_or(!earlier.is_empty(), |name| earlier.contains(&name))
+    }
+
     /// Whether `disk` may take a map of this lineage, and so is of this history.
     pub fn includes(&self, disk: &DiskNames) -> bool {
         disk.goes_by(self.name()) && self.has_had(disk.held)

@@ -367,6 +367,33 @@ async fn copies_of_disks_on_which_a_move_was_once_tried_do_not_get_the_real_move
     assert_ne!(names[0], names[1]);
 }
 
+/// They keep a removed node's seat, and invite the node that has since taken its address.
+#[tokio::test]
+async fn copies_that_are_moved_leave_the_real_cluster_serving_callers_with_no_name() {
+    let (mut real, mut copies) = (Cluster::stopped(4, ""), Cluster::stopped(4, ""));
+    found_named(&mut real, 4, 1).await;
+    real.run("put room key real").await.text();
+    real.run(&format!("decommission {} --timeout 90s", real.id(3).await)).await.text();
+    real.await_removal(3).await;
+    real.wipe(3);
+    real.forget(3);
+    real.restart(3);
+    await_nodes(&real, 4).await;
+    real.await_whole().await;
+    real.kill(0..4);
+    for node in 0..4 {
+        copies.shell(&format!("cp -a {} node-{node}", real.data_dir(node).display())).await;
+        copies.set_flags(node, &format!("--moved-from {} --nodes 4", real.addr(node)));
+    }
+    real.restart_all();
+    copies.restart_all();
+    eventually("they meet", async || real.log_text(3).contains("is of another history")).await;
+    copies.kill(0..4);
+    let get = run(&format!("get room key --timeout 30s --addr {}", real.addr(3))).await;
+    assert!(!real.data_dir(3).join(flotilla_control::DOUBTS_FILE).exists());
+    assert_eq!(get.text().trim(), "real");
+}
+
 /// Two of six nodes are lost. Returns a room whose shard has lost its majority, one whose shard has not, and those nodes.
 async fn lose_two_of_six() -> (Cluster, [String; 2], [usize; 2]) {
     let mut cluster = Cluster::stopped(6, "");
