@@ -18,7 +18,7 @@ use crate::known::Known;
 use crate::options::LONGEST_TIMEOUT;
 use crate::pipeline::Nodes;
 use crate::{
-    Changes, Completion, ConnectError, FeedOptions, Follower, Options, Pipeline, Routes,
+    Changes, Completion, ConnectError, FeedOptions, Follower, Options, Pipeline, Routes, SeenEpoch,
     Subscriber, Subscriptions,
 };
 
@@ -64,9 +64,15 @@ impl Client {
 
     /// Starts from routes that are already known. Use it within a Tokio runtime.
     pub fn new(routes: Routes, options: Options) -> Client {
+        Client::having_seen(routes, options, SeenEpoch::default())
+    }
+
+    /// All clients that share `seen` must be of one cluster, and have been given the same name or none.
+    #[doc(hidden)]
+    pub fn having_seen(routes: Routes, options: Options, seen: SeenEpoch) -> Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
-        let mut pipeline = Pipeline::new(routes, options);
+        let mut pipeline = Pipeline::having_seen(routes, options, seen);
         pipeline.tells_details = true;
         pipeline.drop_calls_if(Caller::is_closed);
         let known = pipeline.nodes().known.clone();

@@ -12,6 +12,10 @@ use flotilla_types::{ClusterId, NodeId};
 
 use crate::Routes;
 
+/// The latest epoch that a client has seen. Clones share it, so one may outlive a client and be given to the next.
+#[derive(Clone, Debug, Default)]
+pub struct SeenEpoch(Arc<AtomicU32>);
+
 /// Clones share the epoch.
 #[derive(Clone, Debug)]
 pub struct History {
@@ -23,8 +27,8 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(cluster: ClusterId, is_named: bool) -> History {
-        History { cluster, epoch: Arc::default(), is_named, node: NodeId(0) }
+    pub fn new(cluster: ClusterId, is_named: bool, SeenEpoch(epoch): SeenEpoch) -> History {
+        History { cluster, epoch, is_named, node: NodeId(0) }
     }
 
     /// For calls that any other node at `node`'s address will refuse. A seed may lead to any.

@@ -7,7 +7,7 @@ use flotilla_types::Error;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::history::History;
+use crate::history::{History, SeenEpoch};
 use crate::http2::Line;
 use crate::routes::{fetch, fetch_on};
 use crate::seeds::Sighting;
@@ -25,10 +25,11 @@ pub struct Known {
 }
 
 impl Known {
-    pub fn new(routes: Routes, options: Options) -> Known {
+    pub fn new(routes: Routes, options: Options, seen: SeenEpoch) -> Known {
         let options = Arc::new(routes.pin(options));
-        let history = History::new(routes.cluster(), options.dialer.name().is_some());
-        history.admit_routes(&routes).expect("it has seen no other epoch");
+        let history = History::new(routes.cluster(), options.dialer.name().is_some(), seen);
+        // Routes of an earlier epoch are still hints. Their nodes will not be believed.
+        _ = history.admit_routes(&routes);
         let routes = watch::Sender::new(routes.into());
         Known { history, options, routes, name_missed_at: Arc::default() }
     }

@@ -61,6 +61,8 @@ pub use flotilla_types::{
     WallTime, Write, Written, feed,
 };
 pub use follow::{Followed, Follower, Subscriber};
+#[doc(hidden)]
+pub use history::SeenEpoch;
 pub use many::ManyCalls;
 pub use options::Options;
 pub use pipeline::{Completion, Pipeline};

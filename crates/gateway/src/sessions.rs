@@ -1,7 +1,7 @@
 //! One client of the cluster for each token, so that the nodes judge every call by its caller's rights.
 //!
 //! Only a token that the nodes accept gets a session. Each holds connections at the nodes, which have room for fewer
-//! than a cluster may have users. So a session that no request or live reader uses soon ends.
+//! than a cluster may have users. So a session that no request or live reader uses soon ends, unless it is the last.
 
 use std::collections::HashMap;
 use std::io::Write;
@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use flotilla_client::{Client, ConnectError, Dialer, Options, Routes, Token};
+use flotilla_client::{Client, ConnectError, Dialer, Options, Routes, SeenEpoch, Token};
 use flotilla_types::ClusterId;
 use futures::future::{FutureExt, Shared};
 use parking_lot::{Mutex, RwLock};
@@ -74,6 +74,8 @@ pub struct Sessions {
     options: Options,
     /// The first that answered. Every token's client is held to it.
     cluster: OnceLock<ClusterId>,
+    /// By any of them, so that no new one believes nodes which a recovery is known to have given up.
+    seen: SeenEpoch,
     budget: Arc<Budget>,
     share_bytes: usize,
     stopping: CancellationToken,
@@ -104,6 +106,7 @@ impl Sessions {
                 ..Options::default()
             },
             cluster: OnceLock::new(),
+            seen: SeenEpoch::default(),
             budget: Budget::new(settings.memory_bytes),
             share_bytes,
             stopping,
@@ -194,7 +197,8 @@ impl Sessions {
     ) -> Result<Arc<Session>, ConnectError> {
         let options =
             Options { dialer: dialer.naming(self.options.dialer.name()), ..self.options.clone() };
-        let client = Client::new(self.ask(&options).await?, options.clone());
+        let routes = self.ask(&options).await?;
+        let client = Client::having_seen(routes, options.clone(), self.seen.clone());
         let mut open = self.open.write();
         if let Some(session) = open.get(token.reveal()) {
             return Ok(session.clone());
@@ -231,7 +235,8 @@ impl Sessions {
             let Some(session) = open.get(token.reveal()).filter(|_| !ended.is_cancelled()) else {
                 return;
             };
-            if is_revoked || idle_for(session) >= Some(IDLE_LIFETIME) {
+            // The last stays, since without a token the gateway could not learn of new nodes.
+            if is_revoked || idle_for(session) >= Some(IDLE_LIFETIME) && open.len() > 1 {
                 open.remove(token.reveal());
                 ended.cancel();
             }

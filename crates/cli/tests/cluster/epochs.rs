@@ -27,7 +27,7 @@ async fn next_position(cluster: &Cluster) -> u64 {
     cluster.client().await.write(append("room", "record")).await.unwrap().effects[0].version
 }
 
-async fn lose(cluster: &mut Cluster, ids: &[usize]) {
+pub async fn lose(cluster: &mut Cluster, ids: &[usize]) {
     cluster.kill(ids.iter().map(|id| id - 1));
     let ids: Vec<_> = ids.iter().map(usize::to_string).collect();
     let recover = format!("recover --lost {}", ids.join(","));

@@ -35,7 +35,7 @@ use crate::encode::encode_call;
 use crate::known::Known;
 use crate::options::LONGEST_TIMEOUT;
 use crate::retry::{Budget, Doubts};
-use crate::{ConnectError, Options, Routes};
+use crate::{ConnectError, Options, Routes, SeenEpoch};
 
 /// How often deadlines and silence are checked.
 const TICK: Duration = Duration::from_millis(50);
@@ -97,13 +97,21 @@ impl<T> Pipeline<T> {
     }
 
     /// Starts from routes that are already known. Use it within a Tokio runtime.
-    pub fn new(routes: Routes, mut options: Options) -> Pipeline<T> {
+    pub fn new(routes: Routes, options: Options) -> Pipeline<T> {
+        Pipeline::having_seen(routes, options, SeenEpoch::default())
+    }
+
+    pub(crate) fn having_seen(
+        routes: Routes,
+        mut options: Options,
+        seen: SeenEpoch,
+    ) -> Pipeline<T> {
         options.max_pending_calls = options.max_pending_calls.min(MOST_CALLS);
         options.timeout = options.timeout.min(LONGEST_TIMEOUT);
         let (sender, events) = mpsc::channel(EVENT_QUEUE);
         let now = Instant::now();
         Pipeline {
-            nodes: Nodes::new(Known::new(routes, options.clone()), sender, now),
+            nodes: Nodes::new(Known::new(routes, options.clone(), seen), sender, now),
             options,
             events,
             calls: Calls::new(),

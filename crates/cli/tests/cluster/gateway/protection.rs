@@ -1,10 +1,12 @@
 //! Who may call a gateway, and how much they can make it hold.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use super::{Gateway, JSON, TEXT, data_of, events_until};
 use crate::harness::{Cluster, PATIENCE, eventually, flotilla, run};
@@ -263,4 +265,50 @@ async fn a_gateway_lets_go_of_idle_tokens_connections_and_earns_their_users_no_r
     eventually("their connections have gone", async || sockets() < before + USERS / 2).await;
     gateway.send("GET key/chat/topic", &[&bearers[0]], "").await.is(200);
     assert_eq!(cluster.run("audit --log refused --json").await.text().trim(), "");
+}
+
+/// With a header for each of two writers.
+async fn secured_with_a_gateway(nodes: usize) -> (Cluster, Gateway, Vec<String>) {
+    let mut cluster = Cluster::stopped(nodes, "");
+    cluster.secure().await;
+    let mut bearers = Vec::new();
+    for user in ["ann", "bob"] {
+        let token = cluster.cert(&format!("token {user} --role write --prefix chat")).await;
+        bearers.push(format!("authorization: Bearer {}", token.trim()));
+    }
+    cluster.restart_all();
+    cluster.run(&format!("init --shards 1 --nodes {nodes}")).await.text();
+    cluster.set_name(None);
+    let flags = format!("--tls-ca {}/ca.crt --timeout 4s", cluster.certs().display());
+    let gateway = Gateway::start(&cluster, &flags).await;
+    let put = async || gateway.send("PUT key/chat/topic", &[&bearers[0]], r#"{"value": 1}"#).await;
+    eventually("it serves", async || put().await.status == 200).await;
+    (cluster, gateway, bearers)
+}
+
+#[tokio::test]
+async fn lost_nodes_that_return_serve_no_new_session_of_a_gateway_that_has_met_the_survivor() {
+    let (mut cluster, gateway, bearers) = secured_with_a_gateway(3).await;
+    cluster.await_proved().await;
+    crate::epochs::lose(&mut cluster, &[1, 2]).await;
+    let get = async |user: usize| gateway.send("GET key/chat/topic", &[&bearers[user]], "").await;
+    eventually("it has met the survivor", async || get(0).await.body.contains("new address")).await;
+
+    cluster.kill([2]);
+    crate::recover::erase_marks(&cluster).await;
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    cluster.set_name(None);
+    eventually("they serve", async || cluster.run("get chat topic").await.status == Some(0)).await;
+    get(1).await.is(503);
+    gateway.send("PUT key/chat/topic", &[&bearers[1]], r#"{"value": 2}"#).await.is(503);
+}
+
+#[tokio::test]
+async fn a_gateway_with_no_callers_goes_on_asking_for_the_clusters_nodes() {
+    let (mut cluster, _gateway, _) = secured_with_a_gateway(1).await;
+    // Longer than an idle session lasts.
+    sleep(Duration::from_secs(15)).await;
+    cluster.kill([0]);
+    let in_its_place = TcpListener::bind(cluster.addr(0).to_string()).await.unwrap();
+    timeout(PATIENCE, in_its_place.accept()).await.expect("it no longer asks").unwrap();
 }
