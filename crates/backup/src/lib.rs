@@ -212,6 +212,11 @@ pub enum Error {
     )]
     OtherRestore,
     #[error(
+        "release 0.4 began this restore, and took it further than this release can carry on from. Nothing was \
+         changed: finish it with that release's command, or drop the partition and restore it again"
+    )]
+    RestoreOfEarlierRelease,
+    #[error(
         "something else has written to the partition while it was being restored, or the servers' clocks \
          are behind its records. The restore has been given up, and the partition keeps the part \
          that was written. Restore it --as another"

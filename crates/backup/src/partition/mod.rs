@@ -144,6 +144,15 @@ impl Run<'_> {
                     has_taken_part = true;
                     self.write_from(progress, version).await
                 }
+                Some((Progress { hash: its_hash, steps, .. }, version))
+                    if its_hash == self.plan.earlier.hash && steps < self.plan.len() =>
+                {
+                    if steps > self.plan.earlier.common_steps {
+                        return Err(Error::RestoreOfEarlierRelease);
+                    }
+                    has_taken_part = true;
+                    self.write_from(Progress { hash, steps, batches: Vec::new() }, version).await
+                }
                 Some(_) => return Err(Error::OtherRestore),
                 None if target.is_empty().await? => {
                     if has_taken_part {

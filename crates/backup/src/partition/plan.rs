@@ -21,13 +21,22 @@ use super::Positions;
 /// A batch holds up its shard while it is applied, so it stays well below the limits.
 const BATCH_MUTATIONS: usize = 500;
 const BATCH_BYTES: usize = 256 << 10;
-/// Keeps a run from carrying on the work of release 0.4, whose progress key does not show which puts were its own.
+/// Keeps release 0.4, which began at 0, from carrying on this one's work.
 const HASH_SEED: u64 = 1;
 
 pub struct Plan {
     steps: Vec<Mutation>,
     /// Where the records begin, the keys, and the TTLs. No batch spans one of these.
     breaks: [usize; 3],
+    pub earlier: EarlierPlan,
+}
+
+/// The plan that release 0.4 made of the same contents.
+pub struct EarlierPlan {
+    pub hash: u64,
+    /// A run can take its work over until it has gone further than this. It put each `config` among the other keys, and
+    /// its progress key does not show which keys that await a TTL are as it put them.
+    pub common_steps: usize,
 }
 
 impl Plan {
@@ -43,21 +52,32 @@ impl Plan {
         steps.extend(records.into_iter().filter_map(|(log, it)| append(log, it, positions)));
 
         let breaks = [begun, steps.len(), steps.len() + keys.len()];
-        let (expiring, mut lasting): (Vec<_>, Vec<_>) =
+        let (expiring, lasting): (Vec<_>, Vec<_>) =
             keys.iter().cloned().partition(|it| it.ttl.is_some());
-        lasting.sort_by_key(|it| stream_keys::log_if_part(&it.name, "config").is_some());
+        let first_lasting = steps.len() + expiring.len();
         let put = |CopiedKey { name, value, .. }| Mutation::Put { key: name, value };
         steps.extend(expiring.iter().cloned().chain(lasting).map(put));
         let give_ttl = |CopiedKey { name, value, ttl, .. }| {
             Some(Mutation::PutWithTtl { key: name, value, ttl: ttl? })
         };
         steps.extend(expiring.into_iter().filter_map(give_ttl));
-        Plan { steps, breaks }
+
+        let is_config =
+            |it: &Mutation| stream_keys::log_if_part(it.name_and_value().0, "config").is_some();
+        let puts = steps[breaks[1]..breaks[2]].iter().take_while(|it| !is_config(it));
+        let common_steps = breaks[1] + if first_lasting == breaks[1] { puts.count() } else { 0 };
+        let earlier = EarlierPlan { hash: Plan::hash_of(&steps, 0), common_steps };
+        steps[first_lasting..breaks[2]].sort_by_key(is_config);
+        Plan { steps, breaks, earlier }
     }
 
     /// The same for every run that may carry on another's work. So it leaves out the times, which a run may have
     /// changed by its own clock, what is left of TTLs, and the past shards, which other rooms' writes change.
     pub fn hash(&self) -> u64 {
+        Plan::hash_of(&self.steps, HASH_SEED)
+    }
+
+    fn hash_of(steps: &[Mutation], seed: u64) -> u64 {
         let numbers = |step: &Mutation| match step {
             Mutation::Restore { step, .. } => match **step {
                 Restoring::Record(Record { position, kind, .. }) => {
@@ -68,7 +88,7 @@ impl Plan {
             },
             _ => [0; 2],
         };
-        self.steps.iter().fold(HASH_SEED, |hash, step| {
+        steps.iter().fold(seed, |hash, step| {
             let ((name, value), numbers) =
                 (step.name_and_value(), numbers(step).map(u64::to_le_bytes));
             let is_begin = matches!(step, Mutation::Restore { step, .. } if matches!(**step, Restoring::Begin { .. }));

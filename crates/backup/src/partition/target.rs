@@ -47,7 +47,7 @@ impl Progress {
         Mutation::Put { key: PROGRESS_KEY, value: value.into() }
     }
 
-    /// Earlier releases wrote other numbers, after a hash that no plan of this one has.
+    /// Releases before 0.4 wrote other numbers, after a hash that no plan has.
     fn parse(value: &[u8]) -> Option<Progress> {
         let mut numbers = str::from_utf8(value).ok()?.split(' ').map(|it| it.parse::<u64>().ok());
         let (hash, steps) = (numbers.next()??, numbers.next()?? as usize);

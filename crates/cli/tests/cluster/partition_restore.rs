@@ -318,3 +318,34 @@ async fn a_restore_from_a_machine_whose_clock_is_behind_keeps_the_records_times(
     finish(restore).await.text();
     assert_eq!(read_all(&client, "copy").await, read_all(&client, "room").await);
 }
+
+#[tokio::test]
+async fn a_restore_that_release_0_4_began_goes_on_unless_it_has_put_a_key_that_is_to_expire() {
+    /// What that release's command wrote in the progress key for this room, before the count of steps.
+    const HASH: u64 = 8409157216925964135;
+    let (cluster, (parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let (client, place) = (cluster.client().await, directory.display());
+    for text in ["first", "second"] {
+        client.append("room", "messages", text).await.unwrap();
+    }
+    client.put_with_ttl("room", "invitation", "open", Duration::from_secs(3600)).await.unwrap();
+    client.put("room", "topic", "boats").await.unwrap();
+    cluster.run(&format!("backup {place}")).await.text();
+    let (records, moves) = (read_all(&client, "room").await, parent.path().join("moves"));
+    let restore = format!("restore {place} --partition room --new-positions {}", moves.display());
+
+    // The steps are the log's age, two records, two keys and a TTL.
+    for (room, steps) in [("early", 2), ("late", 4)] {
+        for record in records.iter().take(steps - 1) {
+            client.append_at(room, "messages", record.value.clone(), record.time).await.unwrap();
+        }
+        client.put(room, "flotilla/restore", format!("{HASH} {steps}")).await.unwrap();
+    }
+    client.put("late", "invitation", "open").await.unwrap();
+    cluster.run(&format!("{restore} --as late")).await.fails(1, "release 0.4 began this restore");
+
+    cluster.run(&format!("{restore} --as early")).await.text();
+    assert!(read_all(&client, "early").await.iter().map(|it| &it.value).eq(["first", "second"]));
+    let keys = client.scan_prefix("early", "").await.unwrap();
+    assert!(keys.iter().map(|it| &it.key).eq(["invitation", "topic"]));
+}

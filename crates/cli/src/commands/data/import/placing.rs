@@ -41,7 +41,8 @@ pub enum Refusal {
     NotFirst,
     #[error(
         "the file without --part was the first part. If this is that file, leave --part out. If it comes after \
-         that one, give it a higher number: --part 2"
+         that one, give it a higher number: --part 2. If release 0.4 has begun to import it under this number, \
+         finish it with that release"
     )]
     FirstAgain,
     #[error("the import of {0} has not ended. Run that again first")]
