@@ -126,10 +126,10 @@ impl Header {
         let time = self.time;
         if let Some((numbers, counter)) = self.numbers_mut() {
             // A leader's first write may count no time. Format 7 then noted none, and so took any for its own.
-            if numbers.are_of_format_8 {
-                numbers.pass_skip_at(time, counter);
+            match numbers.are_of_format_8 {
+                true => numbers.pass_owed_at(time, counter),
+                false => numbers.pass_owed(counter),
             }
-            numbers.pass_owed(counter);
         }
     }
 

@@ -18,7 +18,8 @@
 //! numbers   term │ owed │ settled │ skips, 0 or 1 │ epoch │ floor │ whole from │ last old number │
 //!           count │ gaps │ count │ (term │ index)*                                            all varints
 //! gap       cause │ its last, less the end of the gap before │ its width │ its last, less its settled │
-//!           unless it is a leap's: its time plus one, or 0
+//!           unless the cause is 0: its time plus one, or 0
+//! cause     0 (a leap), 1 (a skip), 2 (a loss), or from format 8 on 3 (a leap with its time)
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -37,6 +38,7 @@ const MOST_GAPS: usize = 64;
 /// copy that was recovered beside this history. Every busy shard has these, so fewer are kept.
 const MOST_SETTLED_LEAPS: usize = 16;
 const MOST_TERM_LEAPS: usize = 16;
+const DATED_LEAP: u64 = 3;
 /// Format 7 took a cursor this close to the start of a gap to be of the history that went on from there.
 const NEAR: u64 = 1 << 20;
 /// A client can take a shard no further past its own epoch.
@@ -89,7 +91,7 @@ struct Owed {
 pub(crate) struct Numbers {
     /// Of the last [`Leap`].
     pub term: u64,
-    /// Since its first [`Leap`] of that format. It keeps every gap of a skip or a loss, and notes each skip's time.
+    /// Since its first [`Leap`] of that format. It keeps every gap of a skip or a loss, and notes the time of each skip and leap.
     pub are_of_format_8: bool,
     owed: Owed,
     /// That of the last recovery or restore. Enough skips take the counter into later ones.
@@ -185,20 +187,24 @@ impl Numbers {
 
     /// Passes over what is owed only if that has a skip.
     pub fn pass_skip_at(&mut self, time: ShardTime, counter: &mut u64) {
-        let last = *counter;
         if self.owed.skips {
-            self.pass_owed(counter);
-            self.gaps
-                .last_mut()
-                .filter(|gap| gap.last == last)
-                .into_iter()
-                .for_each(|gap| gap.time = time);
+            self.pass_owed_at(time, counter);
+        }
+    }
+
+    /// Even a leap's time is noted, since a restart may yet [doubt](Self::doubt_gaps_after) its gap.
+    pub fn pass_owed_at(&mut self, time: ShardTime, counter: &mut u64) {
+        let last = *counter;
+        self.pass_owed(counter);
+        if let Some(gap) = self.gaps.last_mut().filter(|gap| gap.last == last) {
+            gap.time = time;
         }
     }
 
     /// No earlier than the shard's time when its counter left `number`. `None` if no gap has followed.
     pub fn time_on_leaving(&self, number: u64) -> Option<ShardTime> {
-        self.gaps.get(self.gaps.partition_point(|gap| gap.last < number)).map(|gap| gap.time)
+        let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.last < number))?;
+        Some(if gap.cause > Cause::Leap { gap.time } else { ShardTime::NEVER })
     }
 
     /// Goes on in the epoch of `start`, and at least `count` further. With a count of 0 it does so only once.
@@ -281,10 +287,13 @@ impl Numbers {
         gap.is_some_and(|gap| gap.cause > Cause::Leap && gap.time == ShardTime::NEVER)
     }
 
-    /// Forgets all below it, for whoever judges only later cursors.
+    /// Forgets all below it, for whoever judges only later cursors. The times of leaps go too, which format 7 cannot decode.
     pub fn raise_floor(&mut self, floor: u64) {
         self.floor = self.floor.max(floor);
         self.gaps.retain(|gap| gap.end > floor);
+        for gap in self.gaps.iter_mut().filter(|gap| gap.cause == Cause::Leap) {
+            gap.time = ShardTime::NEVER;
+        }
     }
 
     /// Whether a build of format 7 can decode them.
@@ -343,10 +352,12 @@ impl Numbers {
         out.varint(self.gaps.len() as u64);
         let mut before = last_old;
         for &Gap { cause, last, end, settled, time } in &self.gaps {
-            for number in [cause as u64, last - before, end - last, last - settled] {
+            let is_dated_leap = cause == Cause::Leap && time != ShardTime::NEVER;
+            let code = if is_dated_leap { DATED_LEAP } else { cause as u64 };
+            for number in [code, last - before, end - last, last - settled] {
                 out.varint(number);
             }
-            if cause > Cause::Leap {
+            if code > 0 {
                 out.varint(time.0.wrapping_add(1));
             }
             before = end;
@@ -383,11 +394,12 @@ impl Numbers {
         };
         let mut end = numbers.last_old;
         for _ in 0..at_most(input, if are_of_format_8 { u64::MAX } else { 3 * MOST_GAPS as u64 })? {
-            let cause = [Cause::Leap, Cause::Skip, Cause::Loss][at_most(input, 2)? as usize];
+            let code = at_most(input, if are_of_format_8 { DATED_LEAP } else { 2 })?;
+            let cause = [Cause::Leap, Cause::Skip, Cause::Loss, Cause::Leap][code as usize];
             let last = end + at_most(input, counter - end)?;
             end = last + at_most(input, counter - last)?;
             let settled = last - at_most(input, last)?;
-            let time = if cause > Cause::Leap { input.varint()? } else { 0 };
+            let time = if code > 0 { input.varint()? } else { 0 };
             let time = ShardTime(time.wrapping_sub(1));
             numbers.gaps.push(Gap { cause, last, end, settled, time });
         }

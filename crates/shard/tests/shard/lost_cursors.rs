@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_shard::{ChangeLists, CheckedChunk, Command, Contents, Lacks, Leap, STRIDE};
+use flotilla_shard::{
+    ChangeLists, CheckedChunk, ChunkHead, Command, Contents, Lacks, Leap, STRIDE,
+};
 use flotilla_types::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -210,6 +212,44 @@ fn a_leap_and_a_write_of_format_8_and_the_header_that_they_lead_to_keep_their_by
     assert_eq!(CheckedChunk::new(chunk.clone()).unwrap().format, FormatVersion::V8);
     expect_test::expect_file!["../fixtures/v8/leap.hex"]
         .assert_eq(&format!("{leap:x}\n{write:x}\n{chunk:x}\n"));
+}
+
+/// A restart doubts the write after a failover, unless that is known to be committed. A backup is of another history
+/// only if its time is later than that write's.
+#[test]
+fn an_increment_goes_on_over_a_leap_that_a_restart_has_doubted_unless_it_saw_a_later_time() {
+    let head =
+        |it: &mut Shard| ChunkHead::of(&chunks(it.shard.snapshot(&it.view), 1000)[0]).unwrap();
+    let [mut shard, mut lost] = [(); 2].map(|_| {
+        let mut shard = with_records(3);
+        let max_age = Some(Duration::from_secs(100));
+        write(&mut shard, Mutation::SetMaxAge { log: LOG, max_age }).unwrap();
+        shard
+    });
+    let backup = head(&mut shard);
+    elect(&mut shard, None);
+    append_to(&mut shard);
+    shard.checkpoint();
+    shard.reload();
+    let restart = Leap { term: 4, settled: backup.counter, skips: true, ..Leap::default() };
+    shard.propose(Command::leap(&restart).in_format(|| FormatVersion::V8)).unwrap();
+    append_to(&mut shard);
+    assert!(head(&mut shard).had_reached(backup.time(), backup.counter));
+
+    lost.wait(Duration::from_secs(120));
+    lost.propose(Command::tick()).unwrap();
+    let backup = head(&mut lost);
+    assert!(!head(&mut shard).had_reached(backup.time(), backup.counter));
+}
+
+#[test]
+fn a_leap_with_its_time_keeps_its_bytes() {
+    let mut shard = with_records(1);
+    elect(&mut shard, None);
+    append_to(&mut shard);
+    let chunk = chunks(shard.shard.snapshot(&shard.view), 1000).remove(0);
+    CheckedChunk::new(chunk.clone()).unwrap();
+    expect_test::expect_file!["../fixtures/v8/dated-leap.hex"].assert_eq(&format!("{chunk:x}\n"));
 }
 
 #[derive(Clone)]
