@@ -41,8 +41,8 @@ mod storage;
 mod trace;
 mod workload;
 
-pub use check::WriteNo;
 pub use check::stalls::{ExcusedStall, is_in_time};
+pub use check::{WriteNo, unjudged_operations};
 pub use clocks::TimeSource;
 pub use control::{Change, UPGRADING_SEEDS};
 pub use coverage::{Coverage, Rare};

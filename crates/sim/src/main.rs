@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser, Subcommand};
-use flotilla_sim::{Coverage, Detail, ExcusedStall, Rare, Seed, Summary, run_seed};
+use flotilla_sim::{
+    Coverage, Detail, ExcusedStall, Rare, Seed, Summary, run_seed, unjudged_operations,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -51,6 +53,8 @@ struct Run {
 struct Failure {
     verdict: String,
     with_stalls_excused: Option<String>,
+    /// Operations, if it failed with stalls excused too.
+    unjudged: usize,
 }
 
 #[derive(Default)]
@@ -90,12 +94,15 @@ impl Totals {
         println!("Their fingerprint is {:016x}", self.fingerprint);
         self.failed.sort_by_key(|&(seed, _)| seed);
         let brief = |text: &str| format!("{:.160}", text.lines().next().unwrap_or_default());
-        for (seed, Failure { verdict, with_stalls_excused }) in &self.failed {
+        for (seed, Failure { verdict, with_stalls_excused, unjudged }) in &self.failed {
             println!("FAILED seed {seed}: {}", brief(verdict));
             println!(
                 "  with stalls excused: {}",
                 brief(with_stalls_excused.as_deref().unwrap_or("it passes"))
             );
+            if *unjudged > 0 {
+                println!("  its last {unjudged} operations were NOT JUDGED");
+            }
         }
     }
 }
@@ -117,7 +124,8 @@ fn judge(seed: Seed) -> Result<Summary, Failure> {
             true => excusing(ExcusedStall::UpTo(Duration::from_secs(60))),
             false => Err(later),
         });
-        Failure { verdict, with_stalls_excused: later.err() }
+        let unjudged = if later.is_ok() { 0 } else { unjudged_operations() };
+        Failure { verdict, with_stalls_excused: later.err(), unjudged }
     })
 }
 

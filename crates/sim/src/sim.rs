@@ -73,6 +73,8 @@ pub struct Sim {
     pub(crate) has_settled: bool,
     /// Whether the final check has begun, or is to be left out.
     pub(crate) is_judged: bool,
+    /// The length of the history when it was last checked.
+    pub(crate) judged_operations: usize,
     pub(crate) history: History,
     pub(crate) groups: Groups,
     pub(crate) coverage: Coverage,
@@ -116,6 +118,7 @@ impl Sim {
             behind_together_until: Moment(0),
             has_settled: false,
             is_judged: false,
+            judged_operations: 0,
             history: History::default(),
             groups: Groups::default(),
             coverage: Coverage::default(),
@@ -246,5 +249,6 @@ impl Drop for Sim {
         if !self.is_judged && !self.groups.may_diverge() {
             flotilla_known_issue::check_despite_the_mark(|| self.finish());
         }
+        self.report_unjudged();
     }
 }

@@ -26,4 +26,5 @@ pub(crate) use history::{Followed, History, ReadRecord, Stream, Tick, is_decisio
 pub(crate) use invariants::Groups;
 pub(crate) use log_cap::OrdersToKeep;
 pub(crate) use order::LEDGER;
+pub use verdict::unjudged_operations;
 pub(crate) use wal_model::WalModel;

@@ -1,5 +1,6 @@
 //! The end of every run: heal everything, let the cluster come to rest, and judge the whole history.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -13,6 +14,15 @@ use crate::dice::{ms, secs};
 use crate::sim::Sim;
 use crate::workload::{LOGS, MAX_AGE};
 
+thread_local! {
+    static LEFT_UNJUDGED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How many reads and writes the last run that ended on this thread left out of the check of its history.
+pub fn unjudged_operations() -> usize {
+    LEFT_UNJUDGED.get()
+}
+
 impl Sim {
     /// Every story ends with this.
     pub fn finish(&mut self) {
@@ -23,6 +33,19 @@ impl Sim {
     /// For a marked story whose writes the judge has no model of, or that fails one of its checks.
     pub fn leave_unjudged(&mut self) {
         self.is_judged = true;
+    }
+
+    /// Call as the run ends. A failure that came first may hide a lost write or a wrong answer.
+    pub(crate) fn report_unjudged(&self) {
+        let count = self.operations() - self.judged_operations;
+        LEFT_UNJUDGED.set(count);
+        if count > 0 && std::thread::panicking() {
+            eprintln!("its last {count} operations were NOT JUDGED");
+        }
+    }
+
+    pub(crate) fn operations(&self) -> usize {
+        self.history.writes.len() + self.history.reads.len()
     }
 
     pub(crate) fn end_faults(&mut self) {
@@ -37,10 +60,10 @@ impl Sim {
         self.refill_spoiled_nodes();
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
-        self.wait_until_settled();
-        self.finish_feed();
-        self.expect_secret_purged();
         let rest = catch_unwind(AssertUnwindSafe(|| {
+            self.wait_until_settled();
+            self.finish_feed();
+            self.expect_secret_purged();
             // Before the probe, since new requests could free one that is stuck, and again for its own.
             self.expect_rest();
             self.expect_fast_path();
@@ -49,6 +72,7 @@ impl Sim {
         // A cluster that will not rest must not hide a lost write or a wrong answer, which would come first.
         if rest.is_ok() || self.run_until(ms(100), secs(60), |sim| sim.is_settled()) {
             self.read_every_replica();
+            self.judged_operations = self.operations();
             order::check(&self.history, MAX_AGE);
             self.check_refused_positions();
         }

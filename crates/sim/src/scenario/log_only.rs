@@ -79,18 +79,22 @@ impl Sim {
         let slack = 10 * (self.shape.sync_time + self.shape.network.live_delay)
             + self.shape.checkpoint_time;
         let probe = self.new_probe(shard);
-        let resumed = self.run_until(ms(50), RESUMES_WITHIN + slack, |sim| {
-            if let Some(leader) = sim.leader(shard) {
-                sim.send_to(leader, probe);
-            }
-            sim.is_acknowledged(probe)
-        });
+        let resume_within = |sim: &mut Sim, limit| {
+            sim.run_until(ms(50), limit, |sim| {
+                if let Some(leader) = sim.leader(shard) {
+                    sim.send_to(leader, probe);
+                }
+                sim.is_acknowledged(probe)
+            })
+        };
+        if resume_within(self, RESUMES_WITHIN + slack) {
+            return self.coverage.hit(Rare::LaggardChecked);
+        }
+        let state = self.describe(shard);
         assert!(
-            resumed,
-            "shard {shard} waited for node {laggard} to catch up: {}",
-            self.describe(shard)
+            self.resumes_as_excused(resume_within),
+            "shard {shard} waited for node {laggard} to catch up: {state}"
         );
-        self.coverage.hit(Rare::LaggardChecked);
     }
 
     /// A has missed what B and C committed. It returns, and either of those goes.

@@ -49,6 +49,7 @@ mod standby;
 mod stoppable;
 mod stopped;
 mod storage;
+mod verdicts;
 
 use flotilla_known_issue::past_the_known_failure;
 use flotilla_sim::{Shape, Sim};
