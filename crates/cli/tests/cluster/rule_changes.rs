@@ -5,7 +5,6 @@ use std::time::Duration;
 use flotilla_control::{Admin, AdminError};
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::{MaxAgeRule, NodeId};
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -132,13 +131,14 @@ async fn a_leader_that_missed_a_raise_during_a_restore_expires_nothing() {
     old.run(&format!("backup {}", directory.display())).await.text();
     new.run("max-age --prefix room/ 1ms").await.text();
 
-    let restore = begin(&new, &format!("restore {} --rate 200KiB", directory.display()));
-    let pid = Pid::from_raw(restore.id().unwrap() as i32).unwrap();
+    // So slowly that it cannot finish before the raise, however late that comes.
+    let restore = format!("restore {}", directory.display());
+    let mut first_try = begin(&new, &format!("{restore} --rate 1KiB"));
     let client = new.client().await;
     for room in rooms.clone() {
         eventually("it is claimed", async || client.get(room.clone(), "key").await.is_err()).await;
     }
-    kill_process(pid, Signal::STOP).unwrap();
+    first_try.kill().await.unwrap();
     eventually("the node has the restore's epoch", async || map_of(&new, 0).epoch().0 > 0).await;
     new.kill([0]);
     obstruct_maps(&new, 0);
@@ -147,10 +147,9 @@ async fn a_leader_that_missed_a_raise_during_a_restore_expires_nothing() {
     eventually("the others have the raise", has_spread).await;
     new.restart(0);
     eventually("it leads", async || new.status().await.nodes[0].leaders > 0).await;
-    kill_process(pid, Signal::CONT).unwrap();
 
-    let output = restore.wait_with_output().await.unwrap();
-    assert!(output.status.success(), "{output:?}");
+    new.run(&restore).await.text();
+    assert!(map_of(&new, 0).version() < raised, "the node did not miss the raise");
     // Long enough for each leader to have proposed the rules that it has.
     for room in rooms.clone() {
         client.put_with_ttl(room, "clock", "", Duration::from_secs(2)).await.unwrap();
