@@ -246,6 +246,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The figures of release 0.2](runs/performance-of-0.2.md) | None: the performance page as it stood before | |
 | [A new reader](runs/a-new-reader.md) | The manual is rewritten in plain sentences. A second reading of the changed tests, and the code's counts | A cap on the manual's words |
 | [Seeds and planted bugs at format 7](runs/seeds-and-planted-bugs-at-format-7.md) | Every planted bug is run, three stalls are traced, and fresh seeds | |
+| [The seeds that 0.4 left unjudged](runs/unjudged-seeds-of-0.4.md) | Their histories are judged, and nine are traced. Two tests that failed by chance, and the stories with several loops | |
 | [Last attacks on format 7](runs/last-attacks-on-format-7.md) | None: four finds in what landed last, what held, and the leads that are left | |
 | [Earlier finds, on format 7](runs/old-finds-on-format-7.md) | None: 216 scripts, what was mended in them, and each failure with its cause | |
 | [The checks of the release with format 7](runs/release-checks-of-format-7.md) | The guided build trains on `crowd`, `fleet` and sealed history. The fixture of format 7, the packages and the long checks | |
