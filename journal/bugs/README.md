@@ -86,6 +86,12 @@
 - [`write_many` raised and went on writing, turned its own writes away, or took many timeouts](write-many-raised-and-went-on.md)
 - [`recover` saved none of the writes that followed a bad batch](writes-past-a-bad-batch-were-not-saved.md)
 - [A good set of snapshots of a young cluster was refused](young-snapshots-had-a-blank-stamp.md)
+- [After a crash while giving up damage, the same code did nothing, or the list grew](a-crash-while-giving-up-cost-more.md)
+- [An idle gateway forgot what it knew of its cluster](an-idle-gateway-forgot-its-cluster.md)
+- [Members that shared a file spoilt its lines](members-that-shared-a-file-spoilt-its-lines.md)
+- [Copies that were moved shut the real cluster to callers with no name](moved-copies-shut-the-real-cluster.md)
+- [A failover and then a restart made the next increment a whole copy](restart-made-an-increment-whole.md)
+- [Work that release 0.4 had begun was refused, with advice that did not help](unfinished-work-of-0-4-was-refused.md)
 - [A busy watch silenced a follow on the same forwarded stream](a-busy-watch-silenced-a-follow.md)
 - [A change of rules took effect twice, or was called refused, or never got through](a-change-of-rules-ran-twice.md)
 - [A move left two of three voters in one rack](a-move-demoted-the-wrong-rack.md)

@@ -17,3 +17,5 @@ Keys that merely began with `flotilla/restore` were also left out as bookkeeping
 **What was rejected.** The shard could give `alive` its TTL as the keys arrive. A short TTL would then end the stream while its records were still coming. Reading the log to find an overlap would bring back a record that had since been erased.
 
 **Cost.** One failing write for each import, and a read and a write for each stream. A rerun renews a stream's TTL. A new part that begins at the very time at which a part of release 0.4 ended is refused, since that ledger has no such hashes. Its message says how to go on.
+
+**A test that the fix outdated.** The model of histories required that over 600 of 1,200 were imported whole. Its values repeat on purpose, so finding an overlap anywhere in the last millisecond refuses more of them, and 596 were left. It now also counts the refusals that it can itself explain by such a record, which are 63, and requires over 650 together.

@@ -77,6 +77,22 @@ impl History {
         written.iter().filter(|it| it.0 == part).count()
     }
 
+    /// Whether `part` has a record that an earlier part has written in its log's last millisecond, though not last.
+    fn repeats_a_tie(&self, part: usize) -> bool {
+        let written = self.model.written.borrow();
+        let time = |line: &Line| match line.1 {
+            Mutation::AppendAt { time, .. } => Some(time),
+            _ => None,
+        };
+        self.parts[part].iter().filter(|it| time(it).is_some()).any(|line| {
+            let earlier = written.iter().filter(|it| it.0 < part).map(|it| &it.1);
+            let log = Vec::from_iter(earlier.filter(|it| target_of(it) == target_of(line)));
+            log.split_last().is_some_and(|(last, others)| {
+                time(last) == time(line) && *last != line && others.contains(&line)
+            })
+        })
+    }
+
     /// Two of the first `count` parts race, whole or cut short, until they are killed.
     async fn race(&mut self, count: usize) {
         let [a, b] = [(); 2].map(|()| {
@@ -97,7 +113,7 @@ impl History {
 #[tokio::test]
 async fn parts_in_order_are_each_written_once_whatever_is_cut_short_joined_edited_killed_or_run_again()
  {
-    let mut whole = 0;
+    let (mut whole, mut tied) = (0, 0);
     'seeds: for seed in 0..1200 {
         let mut history = History::draw(seed);
         for part in 0..PARTS {
@@ -112,6 +128,7 @@ async fn parts_in_order_are_each_written_once_whatever_is_cut_short_joined_edite
                     may_repeat || may_be_bare && refusal.contains("--after"),
                     "seed {seed}: {refusal}"
                 );
+                tied += usize::from(may_repeat && history.repeats_a_tie(part));
                 continue 'seeds;
             }
             let mut edited = lines.clone();
@@ -132,7 +149,8 @@ async fn parts_in_order_are_each_written_once_whatever_is_cut_short_joined_edite
         }
         whole += 1;
     }
-    assert!(whole > 600, "only {whole} histories were imported whole");
+    // Nothing can tell a part that repeats such a record from one that overlaps.
+    assert!(whole + tied > 650, "only {whole} histories were imported whole, beside {tied} ties");
 }
 
 #[tokio::test]
