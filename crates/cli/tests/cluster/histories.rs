@@ -385,11 +385,13 @@ async fn copies_that_are_moved_leave_the_real_cluster_serving_callers_with_no_na
         copies.shell(&format!("cp -a {} node-{node}", real.data_dir(node).display())).await;
         copies.set_flags(node, &format!("--moved-from {} --nodes 4", real.addr(node)));
     }
-    real.restart_all();
+    // A node keeps only its last invitation, and the real directory invites that address at the same pace.
+    real.restart(3);
     copies.restart_all();
     eventually("they meet", async || real.log_text(3).contains("is of another history")).await;
     copies.kill(0..4);
-    let get = run(&format!("get room key --timeout 30s --addr {}", real.addr(3))).await;
+    (0..3).for_each(|node| real.restart(node));
+    let get = run(&format!("get room key --timeout 90s --addr {}", real.addr(3))).await;
     assert!(!real.data_dir(3).join(flotilla_control::DOUBTS_FILE).exists());
     assert_eq!(get.text().trim(), "real");
 }
