@@ -144,7 +144,7 @@ func (t *turn) awaitFarCopies() {
 	lastAmiss := time.Now()
 	t.await("no far copy to be behind", func() string {
 		status, err := t.status(t.Cluster.Members[0].Addr)
-		if standby := status.GetStandby(); standby == nil || standby.ShardsBehind > 0 || standby.GetLagMs() > 1000 || !t.isWhole(status) {
+		if standby := status.GetStandby(); standby == nil || standby.LagMs == nil || standby.ShardsBehind > 0 || standby.GetLagMs() > 1000 || !t.isWhole(status) {
 			lastAmiss = time.Now()
 		}
 		if time.Since(lastAmiss) < 2*time.Second {

@@ -18,4 +18,4 @@ Keys that merely began with `flotilla/restore` were also left out as bookkeeping
 
 **Cost.** One failing write for each import, and a read and a write for each stream. A rerun renews a stream's TTL. A new part that begins at the very time at which a part of release 0.4 ended is refused, since that ledger has no such hashes. Its message says how to go on.
 
-**A test that the fix outdated.** The model of histories required that over 600 of 1,200 were imported whole. Its values repeat on purpose, so finding an overlap anywhere in the last millisecond refuses more of them, and 596 were left. It now also counts the refusals that it can itself explain by such a record, which are 63, and requires over 650 together.
+**A test that the fix outdated.** The model of histories required that over 600 of 1,200 were imported whole. Its values repeat on purpose, so finding an overlap anywhere in the last millisecond refuses more of them, and 596 were left. It now also counts the refusals that it can itself explain by such a record, which are 63, and requires over 650 together, and no fewer whole than now. A part after a file with no number is numbered from 2, since 1 is refused.

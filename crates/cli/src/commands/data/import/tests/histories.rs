@@ -44,7 +44,7 @@ impl History {
         let name = |part| format!("part{}", PARTS - part);
         match (part, self.seed / 4 % 3) {
             (0, _) if self.seed % 4 < 2 => String::new(),
-            (_, 0) => (part + 1).to_string(),
+            (_, 0) => (part + usize::from(self.seed % 4 < 2)).to_string(),
             (_, 1) => name(part),
             _ => Vec::from_iter((0..=part).rev().map(name)).join(" "),
         }
@@ -150,7 +150,10 @@ async fn parts_in_order_are_each_written_once_whatever_is_cut_short_joined_edite
         whole += 1;
     }
     // Nothing can tell a part that repeats such a record from one that overlaps.
-    assert!(whole + tied > 650, "only {whole} histories were imported whole, beside {tied} ties");
+    assert!(
+        whole >= 596 && whole + tied > 650,
+        "only {whole} histories were imported whole, beside {tied} ties"
+    );
 }
 
 #[tokio::test]
