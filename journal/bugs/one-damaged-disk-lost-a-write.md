@@ -29,4 +29,4 @@ A node without the setting has no such proof. If it finds part of a group, it ke
 **Tests.** In the WAL, `one_bad_page_in_each_of_the_last_two_writes_loses_nothing` and `a_power_cut_at_any_step_of_the_repair_of_two_writes_loses_nothing`. In the witness, `a_synced_stamp_in_the_directory_outlasts_a_power_loss_and_shows_where_the_log_ends` and the two after it. On real processes, the last six of `never_restored`.
 Three of those had put an earlier stamp back, to stand for one that was not synced. With a synced stamp that scene is an honest torn write, so it is now a test of its own, and the three leave the stamp alone.
 
-**Cost.** Under `disk_never_restored` each write waits for two syncs in a row, as under `stamp_dir`. The default is unchanged. The first reboot after the upgrade is not covered unless the node has run this release before it.
+**Cost.** Under `disk_never_restored` each write waits for two syncs in a row, as under `stamp_dir`. At 500 puts/s on three local nodes, in three turns of 4 s on a shared machine, the median went from 0.91, 0.79 and 1.01 ms to 1.08, 1.03 and 1.46. The cost at a high rate was not measured. The default is unchanged. The first reboot after the upgrade is not covered unless the node has run this release before it.

@@ -207,3 +207,9 @@ fn a_leaving_node_is_not_removed_while_it_has_the_only_copy_of_a_rescued_shard()
 fn a_node_that_was_paused_just_as_it_had_won_two_elections_deposes_no_leader() {
     run_seed(Seed(4_000_034_062_440), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("fast-clock-slows-writes", fails_with = "not back on the fast path", sometimes)]
+fn shards_return_to_the_fast_path_beside_a_wrong_clock() {
+    run_seed(Seed(4_000_016_931_450), Detail::Nothing);
+}
